@@ -10,7 +10,7 @@ import (
 	"strings"
 	"time"
 
-	"vouch/internal/device/files"
+	"vouch/internal/device/vfs"
 )
 
 // argumentPatience bounds a read of another process's memory, which may be locked by a thread that waits for the mount.
@@ -18,7 +18,7 @@ const argumentPatience = 250 * time.Millisecond
 
 // commandOf returns the path of a process's program, or nothing. That of a process with more rights
 // than the client is hidden, so its first argument stands in, and all of them are returned too.
-func commandOf(p files.Process) (executable, arguments string) {
+func commandOf(p vfs.Process) (executable, arguments string) {
 	executable, err := os.Readlink(fmt.Sprintf("/proc/%d/exe", p))
 	if !errors.Is(err, fs.ErrPermission) {
 		return executable, ""
@@ -28,7 +28,7 @@ func commandOf(p files.Process) (executable, arguments string) {
 	return executable, arguments
 }
 
-func argumentsOf(p files.Process) (arguments string) {
+func argumentsOf(p vfs.Process) (arguments string) {
 	read := make(chan string, 1)
 	go func() {
 		line, _ := os.ReadFile(fmt.Sprintf("/proc/%d/cmdline", p))
@@ -42,7 +42,7 @@ func argumentsOf(p files.Process) (arguments string) {
 }
 
 // isVersionControl leaves out the commands that delete what no repository holds.
-func isVersionControl(p files.Process, executable string) bool {
+func isVersionControl(p vfs.Process, executable string) bool {
 	return slices.Contains([]string{"git", "git-lfs", "svn", "p4", "jj", "fossil"}, path.Base(strings.TrimSuffix(executable, " (deleted)"))) &&
 		!slices.ContainsFunc(strings.Split(argumentsOf(p), "\x00"), func(word string) bool { return word == "clean" || word == "cleanup" })
 }

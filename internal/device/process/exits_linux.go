@@ -8,8 +8,8 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"vouch/internal/device/files"
 	"vouch/internal/device/finished"
+	"vouch/internal/device/vfs"
 )
 
 // Before Linux 6.15 a pidfd forgets how its process ended. From 6.6 the kernel's process
@@ -144,7 +144,7 @@ func (t *Table) hearExits() {
 			t.noteFailure(m)
 		}
 		// A thread that leaves by itself has the status zero, whatever becomes of its process.
-		if w := t.known[files.Process(m.Process)]; w != nil && (m.Status != 0 || m.Thread == m.Process && w.announced == nil) {
+		if w := t.known[vfs.Process(m.Process)]; w != nil && (m.Status != 0 || m.Thread == m.Process && w.announced == nil) {
 			w.announced = new(ended(unix.WaitStatus(m.Status)))
 		}
 	}

@@ -8,8 +8,8 @@ import (
 	"strconv"
 	"strings"
 
-	"vouch/internal/device/files"
 	"vouch/internal/device/finished"
+	"vouch/internal/device/vfs"
 )
 
 const (
@@ -109,22 +109,22 @@ func (w *watch) findStarter() {
 }
 
 // handsOn reports a program that only runs the command among its arguments.
-func handsOn(p files.Process) bool {
+func handsOn(p vfs.Process) bool {
 	executable, _ := commandOf(p)
 	return isWrapper(executable) || isShell(p) && strings.Contains(argumentsOf(p), "\x00-c\x00")
 }
 
-func (w *watch) addStarter(p files.Process, pipe string) {
+func (w *watch) addStarter(p vfs.Process, pipe string) {
 	w.starter, w.startersPipe, w.startersEnd = w.addFeeder(w.table.watch(p), pipe), pipe, writingEnd(p, pipe)
 }
 
-func isInterpreter(p files.Process) bool {
+func isInterpreter(p vfs.Process) bool {
 	executable, _ := commandOf(p)
 	return finished.IsInterpreter(nameOf(executable))
 }
 
 // followPipe looks among a reader's children and earlier siblings, and then those of each ancestor that it has the pipe from.
-func (w *watch) followPipe(reader files.Process, fd int, pipe string) (found bool) {
+func (w *watch) followPipe(reader vfs.Process, fd int, pipe string) (found bool) {
 	for climbed := 0; !found && climbed <= maxClimb && pipeOf(reader, fd) == pipe; climbed++ {
 		stat, _ := w.table.stat(uint32(reader))
 		earlier, later := w.table.siblingsOf(reader)
@@ -150,7 +150,7 @@ func (w *watch) followPipe(reader files.Process, fd int, pipe string) (found boo
 }
 
 // feeds allows for a shell's fork that has yet to make the pipe its standard output.
-func (t *Table) feeds(p files.Process, pipe string) bool {
+func (t *Table) feeds(p vfs.Process, pipe string) bool {
 	if pipeOf(p, 1) == pipe {
 		return true
 	}
@@ -159,7 +159,7 @@ func (t *Table) feeds(p files.Process, pipe string) bool {
 }
 
 // inputOf allows for a shell's fork that has yet to make a pipe its standard input.
-func (t *Table) inputOf(p files.Process, output string) string {
+func (t *Table) inputOf(p vfs.Process, output string) string {
 	if stat, _ := t.stat(uint32(p)); stat.forked {
 		for fd := 3; fd < lowDescriptors; fd++ {
 			if pipe := pipeOf(p, fd); pipe != "" && pipe != output && pipe != pipeOf(stat.parent, fd) && !isForWriting(p, fd) {
@@ -190,11 +190,11 @@ func (w *watch) noteFeeding(pipe string) {
 }
 
 // childrenOf lists those of each thread in turn, oldest first. Linux keeps a child under the thread that started it.
-func (t *Table) childrenOf(p files.Process) (children []files.Process) {
+func (t *Table) childrenOf(p vfs.Process) (children []vfs.Process) {
 	add := func(thread string) {
 		for word := range bytes.FieldsSeq(t.read(fmt.Sprintf("/proc/%d/task/%s/children", p, thread))) {
 			id, _ := strconv.ParseUint(string(word), 10, 32)
-			children = append(children, files.Process(id))
+			children = append(children, vfs.Process(id))
 		}
 	}
 	first := fmt.Sprint(p)
@@ -210,7 +210,7 @@ func (t *Table) childrenOf(p files.Process) (children []files.Process) {
 	return children
 }
 
-func writesPipe(p files.Process, pipe string) bool {
+func writesPipe(p vfs.Process, pipe string) bool {
 	for fd := range lowDescriptors {
 		if pipeOf(p, fd) == pipe && isForWriting(p, fd) {
 			return true
@@ -220,7 +220,7 @@ func writesPipe(p files.Process, pipe string) bool {
 }
 
 // writingEnd returns a program's descriptor for writing a pipe, however many it has, or -1.
-func writingEnd(p files.Process, pipe string) int {
+func writingEnd(p vfs.Process, pipe string) int {
 	for fd, target := range descriptorsOf(p) {
 		if target == pipe && isForWriting(p, fd) {
 			return fd
@@ -230,15 +230,15 @@ func writingEnd(p files.Process, pipe string) int {
 }
 
 // isForWriting goes by the link's own mode.
-func isForWriting(p files.Process, fd int) bool {
+func isForWriting(p vfs.Process, fd int) bool {
 	link, err := os.Lstat(descriptorPath(p, fd))
 	return err == nil && link.Mode()&0o200 != 0
 }
 
-func descriptorPath(p files.Process, fd int) string { return fmt.Sprintf("/proc/%d/fd/%d", p, fd) }
+func descriptorPath(p vfs.Process, fd int) string { return fmt.Sprintf("/proc/%d/fd/%d", p, fd) }
 
 // pipeOf names the pipe that a descriptor belongs to, if it does and the client may look.
-func pipeOf(p files.Process, fd int) string {
+func pipeOf(p vfs.Process, fd int) string {
 	if target := targetOf(p, fd); strings.HasPrefix(target, "pipe:") {
 		return target
 	}

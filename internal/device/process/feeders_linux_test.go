@@ -9,8 +9,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"vouch/internal/device/files"
 	"vouch/internal/device/finished"
+	"vouch/internal/device/vfs"
 )
 
 func TestAParentIsFoundToWriteItsChildsInputThoughItHasManyFilesOpen(t *testing.T) {
@@ -26,7 +26,7 @@ func TestAParentIsFoundToWriteItsChildsInputThoughItHasManyFilesOpen(t *testing.
 	t.Cleanup(func() { _ = child.Wait() })
 	table := NewTable()
 	defer table.Free()
-	watch := table.Watch(files.Process(child.Process.Pid))
+	watch := table.Watch(vfs.Process(child.Process.Pid))
 	defer watch.Close()
 
 	parent := watch.Feeders()[finished.ID(os.Getpid())]
@@ -56,7 +56,7 @@ func TestAPipelineIsFoundWhicheverThreadsLaidIt(t *testing.T) {
 	require.NoError(t, errors.Join(reads.Close(), writes.Close()))
 	table := NewTable()
 	defer table.Free()
-	watch := table.Watch(files.Process(consumer.Process.Pid))
+	watch := table.Watch(vfs.Process(consumer.Process.Pid))
 	defer watch.Close()
 	found := watch.Feeders()[finished.ID(producer.Process.Pid)]
 	require.NotNil(t, found)

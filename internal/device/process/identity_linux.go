@@ -12,8 +12,8 @@ import (
 	"strings"
 	"time"
 
-	"vouch/internal/device/files"
 	"vouch/internal/device/finished"
+	"vouch/internal/device/vfs"
 )
 
 // identity is what a process was last seen to run. It is kept, since nothing tells it once the process has been waited for.
@@ -129,7 +129,7 @@ func (w *watch) findStep() {
 }
 
 // findStepFeeders adds to what earlier looks found, since the shell lays the pipes one by one.
-func (w *watch) findStepFeeders(earlier []files.Process) {
+func (w *watch) findStepFeeders(earlier []vfs.Process) {
 	for _, near := range earlier {
 		if w.feeds == hiddenPipe && !slices.ContainsFunc(w.stepFeeders, func(known *watch) bool { return known.id == near }) {
 			w.stepFeeders = append(w.stepFeeders, w.table.watch(near))
@@ -198,7 +198,7 @@ func (w *watch) Origins() (origins []finished.ID) {
 		return nil
 	}
 	input, err := os.Readlink(descriptorPath(w.id, 0))
-	inherited, _ := os.Readlink(descriptorPath(files.Process(origins[len(origins)-1]), 0))
+	inherited, _ := os.Readlink(descriptorPath(vfs.Process(origins[len(origins)-1]), 0))
 	if isFed := input != inherited && !path.IsAbs(input); err == nil && !isFed {
 		return nil
 	}

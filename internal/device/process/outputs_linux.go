@@ -1,6 +1,6 @@
 package process
 
-import "vouch/internal/device/files"
+import "vouch/internal/device/vfs"
 
 // A pipeline's last program may open its file when its producer has gone, and nothing then says who wrote the pipe.
 // But a producer that has called the mount still has a watch. Closing a file that it inherited is such a call.
@@ -8,7 +8,7 @@ import "vouch/internal/device/files"
 // output is where a process's standard output went when it last called.
 type output struct {
 	pipe        string
-	parent      files.Process
+	parent      vfs.Process
 	takesErrors bool
 	isFed       bool // It read a pipe itself.
 }
@@ -28,7 +28,7 @@ func (w *watch) noteRedirection(stat threadStat) {
 }
 
 // recallProducer runs if no child of a shell writes a pipe any longer. What is recalled may have had a producer too, so one is lost either way.
-func (w *watch) recallProducer(shell files.Process, pipe string) {
+func (w *watch) recallProducer(shell vfs.Process, pipe string) {
 	w.lacksProducer = pipe != ""
 	for _, producer := range w.table.known {
 		if pipe != "" && producer.output.pipe == pipe && producer.output.parent == shell {

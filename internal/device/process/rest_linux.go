@@ -5,14 +5,14 @@ import (
 	"fmt"
 	"os"
 
-	"vouch/internal/device/files"
+	"vouch/internal/device/vfs"
 )
 
 // maxResting bounds the work for a program with many threads, which then never counts as resting.
 const maxResting = 64
 
 // rests reports whether a process has no child, and all its threads wait for input.
-func (t *Table) rests(p files.Process) bool {
+func (t *Table) rests(p vfs.Process) bool {
 	threads, err := os.ReadDir(fmt.Sprintf("/proc/%d/task", p))
 	if err != nil || len(threads) == 0 || len(threads) > maxResting {
 		return false

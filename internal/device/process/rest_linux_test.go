@@ -8,7 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"vouch/internal/device/files"
+	"vouch/internal/device/vfs"
 )
 
 func TestAProgramRestsOnlyWhileItAwaitsInput(t *testing.T) {
@@ -26,7 +26,7 @@ func TestAProgramRestsOnlyWhileItAwaitsInput(t *testing.T) {
 		_, _ = fmt.Fscanln(output)
 		for range 20 {
 			time.Sleep(time.Millisecond)
-			if table.rests(files.Process(child.Process.Pid)) {
+			if table.rests(vfs.Process(child.Process.Pid)) {
 				t.Errorf("%q rests", script)
 			}
 		}

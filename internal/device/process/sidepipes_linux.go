@@ -6,8 +6,8 @@ import (
 	"slices"
 	"strings"
 
-	"vouch/internal/device/files"
 	"vouch/internal/device/finished"
+	"vouch/internal/device/vfs"
 )
 
 // A producer that is no earlier step of the writer's pipeline: one that writes to >(…), or to a named pipe.
@@ -58,7 +58,7 @@ func (w *watch) followNamedPipes() {
 }
 
 // addSideFeeder takes in the producer's own pipeline too. It returns true.
-func (w *watch) addSideFeeder(p files.Process, pipe string) bool {
+func (w *watch) addSideFeeder(p vfs.Process, pipe string) bool {
 	if !takesErrorsOf(p, pipe) {
 		w.addFeeder(w.table.watch(p), pipe)
 		if input := pipeOf(p, 0); input != "" && !isShell(p) {
@@ -69,11 +69,11 @@ func (w *watch) addSideFeeder(p files.Process, pipe string) bool {
 }
 
 // takesErrorsOf reports a pipe that leads to a program's log of errors, which is whole however that ends.
-func takesErrorsOf(p files.Process, pipe string) bool {
+func takesErrorsOf(p vfs.Process, pipe string) bool {
 	return targetOf(p, 2) == pipe && targetOf(p, 1) != pipe
 }
 
-func hasSubstitution(p files.Process, pipe string) bool {
+func hasSubstitution(p vfs.Process, pipe string) bool {
 	for fd := firstSubstitution; fd > firstSubstitution-maxSubstitutions; fd-- {
 		if pipeOf(p, fd) == pipe && isForWriting(p, fd) {
 			return true
@@ -83,7 +83,7 @@ func hasSubstitution(p files.Process, pipe string) bool {
 }
 
 // filesOf names the first files that a program has open, for writing or only for reading.
-func filesOf(p files.Process, forWriting bool) (names []string) {
+func filesOf(p vfs.Process, forWriting bool) (names []string) {
 	for _, fd := range firstFiles {
 		if name := targetOf(p, fd); path.IsAbs(name) && !isDevice(name) && isForWriting(p, fd) == forWriting {
 			names = append(names, name)
@@ -96,18 +96,18 @@ func isDevice(name string) bool {
 	return strings.HasPrefix(name, "/dev/") && !strings.HasPrefix(name, "/dev/shm/")
 }
 
-func targetOf(p files.Process, fd int) string {
+func targetOf(p vfs.Process, fd int) string {
 	target, _ := os.Readlink(descriptorPath(p, fd))
 	return target
 }
 
-func isShell(p files.Process) bool {
+func isShell(p vfs.Process) bool {
 	executable, _ := commandOf(p)
 	return finished.Command{Executable: nameOf(executable)}.IsShell()
 }
 
 // siblingsOf lists the nearest.
-func (t *Table) siblingsOf(p files.Process) (earlier, later []files.Process) {
+func (t *Table) siblingsOf(p vfs.Process) (earlier, later []vfs.Process) {
 	stat, _ := t.stat(uint32(p))
 	all := t.childrenOf(stat.parent)
 	at := slices.Index(all, p)

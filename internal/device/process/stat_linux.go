@@ -9,8 +9,8 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"vouch/internal/device/files"
 	"vouch/internal/device/finished"
+	"vouch/internal/device/vfs"
 )
 
 // tick is the unit of /proc's times.
@@ -20,8 +20,8 @@ const tick = 10 * time.Millisecond
 type threadStat struct {
 	name            string
 	state           byte
-	parent, session files.Process
-	group           files.Process
+	parent, session vfs.Process
+	group           vfs.Process
 	hasTerminal     bool
 	exiting, forked bool
 	// signalled is set on every thread of a killed process, and on all but the one that ends a process by itself.
@@ -91,11 +91,11 @@ func parseStat(line []byte) (threadStat, bool) {
 	flags := number(flagsField)
 	return threadStat{
 		name: string(line[min(bytes.IndexByte(line, '(')+1, nameEnd):nameEnd]), state: fields[0][0],
-		parent: files.Process(number(parentField)), session: files.Process(number(sessionField)), hasTerminal: number(terminalField) != 0,
+		parent: vfs.Process(number(parentField)), session: vfs.Process(number(sessionField)), hasTerminal: number(terminalField) != 0,
 		exiting: flags&flagExiting != 0, forked: flags&flagForked != 0, signalled: flags&flagSignalled != 0,
 		cpu:     time.Duration(number(userField)+number(systemField)) * tick,
 		threads: number(threadsField), started: number(startField),
-		group: files.Process(number(groupField)), stack: number(stackField),
+		group: vfs.Process(number(groupField)), stack: number(stackField),
 		catches: finished.Signals(number(catchesField)), ignores: finished.Signals(number(ignoresField)),
 		status: unix.WaitStatus(number(exitField)),
 	}, true

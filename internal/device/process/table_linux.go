@@ -15,24 +15,24 @@ import (
 	"github.com/zeebo/xxh3"
 	"golang.org/x/sys/unix"
 
-	"vouch/internal/device/files"
 	"vouch/internal/device/finished"
+	"vouch/internal/device/vfs"
 )
 
 // Outsider stands for every program outside this pid namespace, to which the kernel gives no id here.
-const Outsider files.Process = math.MaxUint32
+const Outsider vfs.Process = math.MaxUint32
 
 // remembered is how many threads and processes keep a descriptor, in case they call again.
 const remembered = 64
 
-// Table implements files.Processes.
+// Table implements vfs.Processes.
 type Table struct {
 	mu sync.Mutex
 	// Reading an open file costs a quarter of opening one. It is tied to its
 	// thread, so it fails instead of describing another that got the same id.
 	stats  *simplelru.LRU[uint32, int]
-	owners *simplelru.LRU[uint32, files.Process]
-	known  map[files.Process]*watch
+	owners *simplelru.LRU[uint32, vfs.Process]
+	known  map[vfs.Process]*watch
 	recent *simplelru.LRU[*watch, struct{}] // Each holds a reference.
 	spares []int
 	exits  exits
@@ -43,9 +43,9 @@ type Table struct {
 
 // NewTable returns a Table that watches nothing yet.
 func NewTable() *Table {
-	t := &Table{forgets: !pidfdsKeepStatus(), known: map[files.Process]*watch{}}
+	t := &Table{forgets: !pidfdsKeepStatus(), known: map[vfs.Process]*watch{}}
 	t.stats, _ = simplelru.NewLRU(remembered, func(_ uint32, fd int) { t.close(fd) })
-	t.owners, _ = simplelru.NewLRU[uint32, files.Process](16*remembered, nil)
+	t.owners, _ = simplelru.NewLRU[uint32, vfs.Process](16*remembered, nil)
 	t.recent, _ = simplelru.NewLRU(remembered, func(w *watch, _ struct{}) { w.release() })
 	t.listenForExits()
 	return t
@@ -63,7 +63,7 @@ func (t *Table) Free() {
 }
 
 // Owner returns the process that a thread belongs to. If that cannot be learnt, the thread stands for it.
-func (t *Table) Owner(thread uint32) files.Process {
+func (t *Table) Owner(thread uint32) vfs.Process {
 	if thread == 0 {
 		return Outsider
 	}
@@ -71,7 +71,7 @@ func (t *Table) Owner(thread uint32) files.Process {
 	defer t.mu.Unlock()
 	owner, known := t.owners.Get(thread)
 	if !known {
-		owner = files.Process(thread)
+		owner = vfs.Process(thread)
 	}
 	// Signal zero sends nothing. It only checks that the two ids belong together.
 	if !errors.Is(unix.Tgkill(int(owner), int(thread), 0), unix.ESRCH) {
@@ -82,10 +82,10 @@ func (t *Table) Owner(thread uint32) files.Process {
 		id = uint64(t.ownerOfHidden(thread))
 	}
 	if id == 0 {
-		return files.Process(thread)
+		return vfs.Process(thread)
 	}
-	t.owners.Add(thread, files.Process(id))
-	return files.Process(id)
+	t.owners.Add(thread, vfs.Process(id))
+	return vfs.Process(id)
 }
 
 func (t *Table) ownerOfHidden(thread uint32) uint32 {
@@ -99,34 +99,34 @@ func (t *Table) ownerOfHidden(thread uint32) uint32 {
 }
 
 // Closer describes the process whose thread is closing a descriptor, while that waits.
-func (t *Table) Closer(thread uint32) files.Closer {
+func (t *Table) Closer(thread uint32) vfs.Closer {
 	p := t.Owner(thread)
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	w := t.watch(p)
 	defer w.release()
-	if stat, ok := t.stat(thread); ok && !stat.exiting && files.Process(thread) == p {
+	if stat, ok := t.stat(thread); ok && !stat.exiting && vfs.Process(thread) == p {
 		w.identify(stat)
 		w.noteRedirection(stat)
 		w.keepVigil()
-		return files.Closer{Process: p, Status: w.named(stat.running())}
+		return vfs.Closer{Process: p, Status: w.named(stat.running())}
 	}
 	status := w.status()
 	if stat, ok := t.stat(thread); ok && !stat.exiting && status.State != finished.Running {
 		status = w.named(stat.running()) // It had asked to close the file before the others began to end.
 	}
-	return files.Closer{Process: p, Status: status}
+	return vfs.Closer{Process: p, Status: status}
 }
 
-// Watch implements files.Processes.
-func (t *Table) Watch(p files.Process) files.Watch {
+// Watch implements vfs.Processes.
+func (t *Table) Watch(p vfs.Process) finished.Watch {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	return t.watch(p)
 }
 
-// Describe implements files.Processes.
-func (t *Table) Describe(p files.Process) (info files.ProcessInfo, alive bool) {
+// Describe implements vfs.Processes.
+func (t *Table) Describe(p vfs.Process) (info vfs.ProcessInfo, alive bool) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	w := t.watch(p)
@@ -136,20 +136,20 @@ func (t *Table) Describe(p files.Process) (info files.ProcessInfo, alive bool) {
 	case w.pidfd < 0:
 		return info, p == Outsider || !errors.Is(unix.Kill(int(p), 0), unix.ESRCH)
 	case visible:
-		info = files.ProcessInfo{Stamp: stat.started + 1, Started: stat.started, Parent: stat.parent}
+		info = vfs.ProcessInfo{Stamp: stat.started + 1, Started: stat.started, Parent: stat.parent}
 		info.IsFork, info.Image, info.Group = stat.forked, stat.stack, stat.group
 		info.HasTerminal, info.Rests = stat.hasTerminal, func() bool { return t.rests(p) }
 		w.noteOutput(stat)
 	default:
 		// A terminal cannot be seen either. Most leaders of a session have one.
 		session, _ := unix.Getsid(int(p))
-		info.Parent, stat = files.Process(infoOf(w.pidfd).Ppid), threadStat{session: files.Process(session), hasTerminal: true}
+		info.Parent, stat = vfs.Process(infoOf(w.pidfd).Ppid), threadStat{session: vfs.Process(session), hasTerminal: true}
 	}
 	if w.serial != 0 && (!visible || hidesProcesses()) {
 		info.Stamp = w.serial // It stays the same if the process goes out of sight.
 	}
 	if info.Stamp == 0 || !visible && !hidesProcesses() {
-		return files.ProcessInfo{}, !w.isReaped()
+		return vfs.ProcessInfo{}, !w.isReaped()
 	}
 	if info.HasHiddenParent = !visible || info.Parent == 0; stat.session == p && stat.hasTerminal {
 		info.Parent = 0
@@ -175,7 +175,7 @@ func (t *Table) Describe(p files.Process) (info files.ProcessInfo, alive bool) {
 }
 
 // descriptorsOf only reads links, which asks no file system anything. It reads all, since a child's pipe is among the newest.
-func descriptorsOf(p files.Process) map[int]string {
+func descriptorsOf(p vfs.Process) map[int]string {
 	directory, targets := fmt.Sprintf("/proc/%d/fd/", p), map[int]string{}
 	listing, err := os.Open(directory)
 	if err != nil {
@@ -190,14 +190,14 @@ func descriptorsOf(p files.Process) map[int]string {
 	return targets
 }
 
-// Running implements files.Processes. Only this user can enter the mount.
-func (*Table) Running() (running []files.Process) {
+// Running implements vfs.Processes. Only this user can enter the mount.
+func (*Table) Running() (running []vfs.Process) {
 	items, _ := os.ReadDir("/proc")
 	for _, item := range items {
 		var info unix.Stat_t
 		id, err := strconv.ParseUint(item.Name(), 10, 32)
 		if err == nil && unix.Stat("/proc/"+item.Name(), &info) == nil && int(info.Uid) == os.Geteuid() {
-			running = append(running, files.Process(id))
+			running = append(running, vfs.Process(id))
 		}
 	}
 	return running

@@ -12,8 +12,8 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
-	"vouch/internal/device/files"
 	"vouch/internal/device/finished"
+	"vouch/internal/device/vfs"
 )
 
 func newTable(t *testing.T) *Table {
@@ -24,17 +24,17 @@ func newTable(t *testing.T) *Table {
 }
 
 // start runs a script that waits for the end of its input.
-func start(t *testing.T, script string) (child *exec.Cmd, id files.Process, proceed func() error) {
+func start(t *testing.T, script string) (child *exec.Cmd, id vfs.Process, proceed func() error) {
 	t.Helper()
 	child = exec.Command("sh", "-c", "read line; "+script)
 	input, err := child.StdinPipe()
 	require.NoError(t, err)
 	require.NoError(t, child.Start())
 	t.Cleanup(func() { _, _ = input.Close(), child.Wait() })
-	return child, files.Process(child.Process.Pid), input.Close
+	return child, vfs.Process(child.Process.Pid), input.Close
 }
 
-func awaitZombie(t *testing.T, id files.Process) {
+func awaitZombie(t *testing.T, id vfs.Process) {
 	t.Helper()
 	for unix.Waitid(unix.P_PID, int(id), new(unix.Siginfo), unix.WEXITED|unix.WNOWAIT, nil) == unix.EINTR { //nolint:errorlint // A bare errno.
 	}
@@ -57,12 +57,12 @@ func TestThreadsBelongToTheirProcess(t *testing.T) {
 	table := newTable(t)
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()
-	closers := make(chan files.Closer)
+	closers := make(chan vfs.Closer)
 	go func() { closers <- table.Closer(uint32(unix.Gettid())) }()
 	closer := <-closers
-	require.Equal(t, files.Process(os.Getpid()), closer.Process)
+	require.Equal(t, vfs.Process(os.Getpid()), closer.Process)
 	require.Equal(t, finished.Running, closer.Status.State)
-	require.Equal(t, files.Process(os.Getpid()), table.Owner(uint32(unix.Gettid())))
+	require.Equal(t, vfs.Process(os.Getpid()), table.Owner(uint32(unix.Gettid())))
 	require.Equal(t, finished.Unknown, table.Closer(0).Status.State)
 }
 
@@ -76,7 +76,7 @@ func TestAWatchFollowsAProcessToItsEnd(t *testing.T) {
 		require.Equal(t, finished.Running, watch.Status().State)
 		info, alive := table.Describe(id)
 		require.True(t, alive)
-		require.Equal(t, files.Process(os.Getpid()), info.Parent)
+		require.Equal(t, vfs.Process(os.Getpid()), info.Parent)
 		require.LessOrEqual(t, before, info.Started)
 		require.LessOrEqual(t, info.Started, StartedIn(0))
 
@@ -118,8 +118,8 @@ func TestAProcessThatIsJustEndingNeverSeemsToSucceed(t *testing.T) {
 
 func TestProcessesAreSeenWithNoDescriptorLeft(t *testing.T) {
 	table := newTable(t)
-	table.Describe(files.Process(os.Getpid()))
-	var ids []files.Process
+	table.Describe(vfs.Process(os.Getpid()))
+	var ids []vfs.Process
 	var children []*exec.Cmd
 	for range 3 * spareDescriptors {
 		child, id, _ := start(t, "")

@@ -9,8 +9,8 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"vouch/internal/device/files"
 	"vouch/internal/device/finished"
+	"vouch/internal/device/vfs"
 )
 
 // A producer that has gone before its pipeline's file is opened, or whose pipe is hidden, is known only as an
@@ -28,7 +28,7 @@ const (
 )
 
 type failure struct {
-	id, parent files.Process
+	id, parent vfs.Process
 	at         uint64 // In ticks.
 	status     unix.WaitStatus
 }
@@ -39,7 +39,7 @@ func (t *Table) noteFailure(m exitMessage) {
 	}
 	var now unix.Timespec
 	_ = unix.ClockGettime(unix.CLOCK_MONOTONIC, &now) // Cannot fail.
-	f := failure{id: files.Process(m.Process), parent: files.Process(m.Parent), at: StartedIn(time.Duration(int64(m.Time) - now.Nano())), status: unix.WaitStatus(m.Status)}
+	f := failure{id: vfs.Process(m.Process), parent: vfs.Process(m.Parent), at: StartedIn(time.Duration(int64(m.Time) - now.Nano())), status: unix.WaitStatus(m.Status)}
 	status := ended(f.status)
 	if w := t.known[f.id]; w != nil && !w.forked {
 		status.Command = w.command
@@ -54,7 +54,7 @@ func (t *Table) noteFailure(m exitMessage) {
 }
 
 // hasFailedSince reports a failure of any child of a program.
-func (t *Table) hasFailedSince(since uint64, parent files.Process) bool {
+func (t *Table) hasFailedSince(since uint64, parent vfs.Process) bool {
 	for i := len(t.exits.failures) - 1; i >= 0 && t.exits.failures[i].at >= since; i-- {
 		if t.exits.failures[i].parent == parent {
 			return true
@@ -67,9 +67,9 @@ func (t *Table) hasFailedSince(since uint64, parent files.Process) bool {
 type presumed struct {
 	finished.Steady
 	table          *Table
-	writer, parent files.Process
+	writer, parent vfs.Process
 	started        uint64
-	seen           []files.Process // Those that have watches of their own.
+	seen           []vfs.Process // Those that have watches of their own.
 	neighbours     []*watch
 	isScripted     bool // Its parent lays pipelines. Any other may only be the producer itself.
 	isSure         bool // There was a producer that no watch follows.

@@ -7,8 +7,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"vouch/internal/device/files"
 	"vouch/internal/device/finished"
+	"vouch/internal/device/vfs"
 )
 
 func TestAVigilKeepsAFailureThatTheKernelForgets(t *testing.T) {
@@ -22,7 +22,7 @@ func TestAVigilKeepsAFailureThatTheKernelForgets(t *testing.T) {
 		defer table.mu.Unlock()
 		return ask()
 	}
-	w, _ := table.Watch(files.Process(child.Process.Pid)).(*watch)
+	w, _ := table.Watch(vfs.Process(child.Process.Pid)).(*watch)
 	defer w.Close()
 	require.Eventually(t, func() bool { return w.Status().Code == 3 }, time.Minute, time.Millisecond)
 	require.True(t, locked(func() bool { table.forgets = true; w.keepVigil(); return w.hasVigil }))

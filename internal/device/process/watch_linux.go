@@ -12,15 +12,15 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"vouch/internal/device/files"
 	"vouch/internal/device/finished"
+	"vouch/internal/device/vfs"
 )
 
 // watch follows one process through a pidfd, which never comes to mean another.
 // Its unexported methods run with the table locked.
 type watch struct {
 	table      *Table
-	id         files.Process
+	id         vfs.Process
 	pidfd      int    // Negative if there is none.
 	serial     uint64 // Unique since the boot. Zero before Linux 6.9.
 	references int
@@ -45,7 +45,7 @@ type watch struct {
 }
 
 // watch returns a new reference to the watch of the process that has an id now.
-func (t *Table) watch(p files.Process) *watch {
+func (t *Table) watch(p vfs.Process) *watch {
 	t.hearExits()
 	w := t.known[p]
 	if w == nil || w.isReaped() {
