@@ -65,7 +65,7 @@ func Find(r kv.Reader, request *wire.FindRequest) (_ *wire.FindReply, err error)
 			return true
 		}
 		listed[file] = true
-		if head := v.head(file); head != nil && matches(head.Place) == (tag != logTag) {
+		if head := v.head(file); head != nil && head.Purge == nil && matches(head.Place) == (tag != logTag) {
 			p.add(head)
 			reply.Revisions, reply.Paths = p.revisions, append(reply.Paths, names.of(head))
 		}

@@ -19,9 +19,10 @@ func TestAFileIsFoundByAnyPathThatItHasHad(t *testing.T) {
 	w.apply(w.move(w.at("shots/old/Draft.txt"), w.place("final.txt")))
 	w.apply(w.move(w.at("shots/old"), w.place("new")))
 	w.remove("shots/plate.exr")
+	w.purge(w.apply(w.move(w.put("secret", "5"), w.place("renamed"))).File)
 	for text, want := range map[string][]string{
 		"draft": {"final.txt"}, "shots/old/draft.txt": {"final.txt"}, "ts/old/pl": {"new/plate.exr"}, "new/plate": {"new/plate.exr"},
-		"late": {"new/plate.exr", "shots/plate.exr"}, "shots/plate": {"shots/plate.exr"}, "shots/ld/plate": nil, "old/late": nil,
+		"late": {"new/plate.exr", "shots/plate.exr"}, "shots/plate": {"shots/plate.exr"}, "shots/ld/plate": nil, "old/late": nil, "secret": nil,
 	} {
 		var found []string
 		for request := (&wire.FindRequest{Folder: testFolder, Text: text}); ; {

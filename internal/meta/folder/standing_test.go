@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"vouch/internal/meta/formats"
 	"vouch/internal/meta/kv"
 	"vouch/internal/wire"
 )
@@ -72,6 +73,7 @@ func TestDamageStandsUntilEachFileIsDealtWith(t *testing.T) {
 		}, 3},
 		"a rewind of one file":      {func(w *harmedWorld) { w.rewind(&wire.RewindRequest{ToTimeNs: w.before, Path: []byte("f1")}) }, 2},
 		"a file that is made again": {func(w *harmedWorld) { w.put("f1", "from a backup") }, 2},
+		"a purge":                   {func(w *harmedWorld) { w.purge(w.log[1].File) }, 2},
 		"a program that goes on": {func(w *harmedWorld) {
 			w.delete(8*time.Second, 3)
 			w.undo("dev2", w.before)
@@ -135,6 +137,23 @@ func TestAScrambledFileIsDamageUntilItIsSavedAgain(t *testing.T) {
 	require.EqualValues(t, 1, w.standing().Files)
 	w.remove("f1.locked")
 	require.Zero(t, w.standing().Files)
+}
+
+func TestDamageThatTheLastFormatRecordedStandsByTheSameRule(t *testing.T) {
+	for verb, want := range map[wire.BrakeRequest_Verb]uint32{wire.BrakeRequest_DISCARDED: 1, wire.BrakeRequest_APPROVE: 0} {
+		for _, decidedIn := range []uint32{formats.Damage, formats.Episodes} {
+			w := &harmedWorld{world: brakeWorld(t)}
+			w.Format, w.before = formats.Damage, w.mark()
+			w.delete(time.Second, 0)
+			w.delete(time.Second, 1)
+			require.Equal(t, wire.Braked, w.looking("dev2", 0, w.deletions()[2:]...))
+			w.Format = decidedIn
+			w.say(verb)
+			w.Format = formats.Episodes
+			w.rewind(&wire.RewindRequest{ToTimeNs: w.before, Path: []byte("f1")})
+			require.Equal(t, want, w.standing().Files)
+		}
+	}
 }
 
 // tiring ends a context after some reads.
