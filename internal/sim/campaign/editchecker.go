@@ -14,7 +14,8 @@ import (
 //     program that never knew the file, or deleted by one that had read it or that deleted it twice.
 //   - So does a save here, unless someone here or a colleague who had read it then replaced or deleted it.
 //   - While nobody races, there is no conflict copy of an append, nor of a save by a program that has read
-//     the current content, has never known the file, or has missed only saves made on this device.
+//     the current content or has missed only saves made on this device, nor by one that has never known the
+//     file, unless the device's last reading of it missed a colleague's save.
 type editChecker struct {
 	breach func(kind Breach, format string, args ...any)
 
@@ -35,6 +36,7 @@ type document struct {
 	surprises, settled int // Now, and when the device last caught up with no save under way.
 	current            []byte
 	saving             bool
+	wasRead, isMissed  bool // On the device, whose last reading may lack a colleague's save.
 	sent               []*edit
 	openedBy           []*knowledge // Those who opened it and read nothing.
 }
@@ -98,7 +100,9 @@ func (c *editChecker) finishing(data []byte) {
 }
 
 func (c *editChecker) colleagueSaves(name string, m mark, data []byte) {
-	c.document(name).surprise()
+	d := c.document(name)
+	d.surprise()
+	d.isMissed = d.wasRead
 	c.finishing(data)
 	c.theirs[m], c.owed[m] = true, name
 }
@@ -119,7 +123,14 @@ func (c *editChecker) excuse(gone marks) {
 	maps.DeleteFunc(c.owed, func(m mark, _ string) bool { return gone[m] })
 }
 
+// looked hears that any program on the device has read a document.
+func (c *editChecker) looked(name string) {
+	d := c.document(name)
+	d.wasRead, d.isMissed = true, !d.calm()
+}
+
 func (c *editChecker) read(name string, by *knowledge, data []byte) {
+	c.looked(name)
 	c.checkWhole(WrongRead, name+" was read", data)
 	by.buffer, by.hasRead, by.mayKnow, by.mayHaveRead, by.forgotten, by.calmAt = data, true, true, true, false, 0
 	if d := c.document(name); d.calm() {
@@ -148,7 +159,7 @@ func (c *editChecker) begin(name string, by *knowledge, inChild, appends bool) *
 	if by.hasRead || !inChild {
 		e.base = by.buffer
 	}
-	stranger := !by.mayKnow || inChild && !by.mayHaveRead
+	stranger := (!by.mayKnow || inChild && !by.mayHaveRead) && !d.isMissed
 	current := e.base != nil && !by.forgotten && (by.calmAt == d.surprises || len(d.sent) == 0 && bytes.Equal(e.base, d.current))
 	if e.unopposed = d.calm() && !c.short && (appends || stranger || current); !e.unopposed {
 		d.surprise()

@@ -145,7 +145,9 @@ func (s *editors) lookWithoutReading() error {
 		child := s.processes.start(p.process)
 		defer s.processes.exit(child)
 		_, err := s.readAs(child, name)
-		s.tell("%d, a child of %d, reads %s: %v", child, p.process, name, err)
+		if s.tell("%d, a child of %d, reads %s: %v", child, p.process, name, err); err == nil {
+			s.judge.looked(name)
+		}
 	default:
 		f, err := s.client.open(p.process, name, []int{os.O_RDONLY, os.O_RDWR}[s.random.IntN(2)])
 		if s.tell("%d opens %s and reads nothing: %v", p.process, name, err); err == nil {

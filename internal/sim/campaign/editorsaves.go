@@ -94,8 +94,10 @@ func patching(s *editRun, mapped bool) []step {
 func opening(name string, flags int) step {
 	return func(s *editRun) error {
 		s.judge.taking(s.edit, s.servers.files())
-		if name == s.name && flags&os.O_RDWR != 0 && !s.inChild {
-			s.by.mayHaveRead = true
+		if name == s.name && flags&os.O_RDWR != 0 {
+			s.by.mayHaveRead = s.by.mayHaveRead || !s.inChild
+			d := s.judge.document(name)
+			d.wasRead, d.isMissed = true, d.isMissed || !d.calm()
 		}
 		file, err := s.client.open(s.writer, name, flags)
 		if err == nil {

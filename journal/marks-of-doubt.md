@@ -1,0 +1,19 @@
+# A mark of doubt on revisions
+
+**Problem.** The rules had two answers, to publish or to keep back, and some evidence comes after a save has left, or fits healthy work as well.
+Such a save was silent: 9 of 13 ordinary ways of putting old text over a colleague's save left no sign. Only a resumed append had a mark.
+
+| Question | Chosen | Rejected, by reading unless it says otherwise |
+|---|---|---|
+| How does a late mark travel? | On `SET_ATTRIBUTES`. The queue, the brake and resending already treat that as harmless, and an older shard takes it for a touch | A new verb: over ten places tell verbs apart, and an older shard refuses it. Changing the old revision: logs and cursors rest on its never changing |
+| Who works out the loser and the revision to restore? | The shard, from the file's last 32 revisions | The device: its index keeps no author, and it may be offline |
+| Where does a device keep it? | Its own word beside the save until that is answered, and then the servers' beside the settled revision | As a third attribute that the trees must agree on: eviction and repair make new records of a save, and each would have had to carry it |
+| What does a later save do? | It settles the mark, except that a device's own saves keep its mark for replacing a colleague's | Any save: `cp old f; vim f` would end the mark before its loser had looked |
+| Who hears of an unread overwrite? | Its loser, once for each of their saves | Its author too: every second render would trouble them |
+| What does `accept DIR` settle? | What this device's status lists | All: accepting one's own held frames would silence a colleague's warnings |
+
+The loser's status now has a problem where it had none. Seven tests in `device/files` had a second device write blindly and then expected no problems.
+Six now read first, and one accepts. The random tests there allow this one message, and the campaign does not count it as having been told of a fault.
+
+**Left.** A late mark is dropped if a colleague has saved on top by then. An overwrite after more than 32 of the device's own revisions is not marked.
+Marks made before every metadata server is upgraded are dropped.

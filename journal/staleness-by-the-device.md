@@ -1,0 +1,35 @@
+# Staleness by the device
+
+**Problem.** Text was followed from program to program: operands, redirections, and the makers of each content. Every route that was not followed
+overwrote a colleague's save in silence: the clipboard, a second copy, `rsync`, `tar`, the backup of `sed -i.bak`.
+
+**Rule.** A program that has not known a file works for the last one on its device that read it. Whatever then replaces a colleague's content unread is [marked](marks-of-doubt.md).
+Three files of 517 lines went, with the only parser of operands. Three of 268 came.
+
+| Tried | Result |
+|---|---|
+| The last reader alone (an earlier prototype) | Of the rows of `test/apps/copies_test.go`, 13 gained a copy and two lost theirs: `wc` and `rsync -c` brought the device up to date |
+| Also the last reader that copied, which a look does not outdate | 12 gain and none loses. With hidden programs three more gain, two of them rightly. Chosen |
+| The writer takes over the reader's own record | It continued that reader's conflict copy, and replaced a visible save. Seed 51 of the changes of hands failed 14 runs in 100, and none of 60 once writers shared a stand-in |
+| Moving the file aside ends the reading | `sed -i.bak` does that, and its row fell to a mark. Now only moving the missed content does |
+| No mark if any command of the job has copied the new text | A script that backs the file up and restores an old one would be silent. Only a pipe, or a file of the folder, counts |
+| Deletions work for the last reader too | Not built: `rm -r` would bring back every file that was once viewed and since edited |
+
+Wrong guess: that a program's description is fresh. A shell's fork is described before it becomes `git`, so `git checkout` was marked until the rule asked again.
+
+## What it does to healthy work
+
+One run of each command on a two-device demo, after the file had been edited by the same device, by a colleague, or by a colleague since this device had viewed it.
+
+| Work | Alone | Colleague | Viewed before |
+|---|---|---|---|
+| 22 edits: `sed -i`, `perl -pi`, vim, ed, `sort -o`, patch, Python, Node, gofmt, SQLite, zip, `tar r`, ar, strip, `>>`, `tee -a`, gzip and xz there and back, a stand-in for sponge, and awk, jq and ffmpeg into a file that is then moved | Nothing | Nothing | Nothing |
+| Copied out of the mount, edited and copied back | Nothing | A mark | A mark |
+| 6 with new content: ffmpeg, gcc, cp, rsync, unzip, `>` | Nothing | 6 marks | 6 conflict copies |
+
+The second row is the one needless mark: its twin copies back an older file. Where programs are hidden, a pipe or `$(cat f)` may be marked too.
+
+**What it costs.** An old copy that is put back after a *newer* copy of the file was made used to be a conflict copy if its path was followed. It is now a mark.
+
+Two rows of `test/apps/seen_test.go` gained a copy. The campaign's checker no longer promises a stranger no conflict once its device has missed a save (seeds 1039 and 1101),
+and its round with files held open now opens the peer's save first (seed 26).
