@@ -39,6 +39,7 @@ Now all share sixteen slots, and whatever is on a simulated clock runs beside th
 
 ## Waits
 
+The 17 that decide the fate of a save are constants in `device/timings`.
 Letting tests on real mounts stretch the product's waits was dropped. It would test times that nobody runs with, and would have hidden
 [a real fault](bugs/parent-fails-after-its-encoder.md): a starved `tar` was given 250 ms by the wall's clock.
 
