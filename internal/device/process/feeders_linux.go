@@ -155,7 +155,14 @@ func (t *Table) feeds(p vfs.Process, pipe string) bool {
 		return true
 	}
 	stat, _ := t.stat(uint32(p))
-	return stat.forked && !stat.exiting && (writesPipe(p, pipe) || pipeOf(p, 1) == pipe)
+	return stat.forked && !stat.exiting && (writesPipe(p, pipe) && !t.onlyInherits(stat.parent, pipe) || pipeOf(p, 1) == pipe)
+}
+
+// onlyInherits concerns the fork of a program with threads. Those start others at any time, and each has every
+// pipe until its exec. Only an interpreter's goes on as a producer, and its parent then leaves the pipe to it.
+func (t *Table) onlyInherits(parent vfs.Process, pipe string) bool {
+	stat, _ := t.stat(uint32(parent))
+	return stat.threads > 1 && !isShell(parent) && (!isInterpreter(parent) || writesPipe(parent, pipe))
 }
 
 // inputOf allows for a shell's fork that has yet to make a pipe its standard input.
