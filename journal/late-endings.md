@@ -40,9 +40,9 @@ The counts are of marked revisions, from one run each on a busy machine.
 | Blender: scenes, and renders with placeholders | 27 | 0 | 0 | 0 |
 | GIMP | 23 | 0 | 0 | 0 |
 | LibreOffice | 9 | 0 | 0 | 0 |
-| ImageMagick | 23 | 0 | † | † |
+| ImageMagick | 23 | 0 | 0 | 0 |
 | OpenImageIO, OpenEXR | 13 | 0 | 0 | 0 |
-| exiftool, tiffset, tiffcp, optipng, jpegtran | 31 | 0 | † | † |
+| exiftool, tiffset, tiffcp, optipng, jpegtran | 31 | 0 | 0 | 0 |
 | SoX | 9 | 0 | 0 | 2 |
 | Ghostscript, qpdf | 15 | 0 | 0 | 0 |
 | zip and 7z, also in volumes | 46 | 0 | 0 | 0 |
@@ -55,7 +55,6 @@ The counts are of marked revisions, from one run each on a busy machine.
 | bash: quick pipelines, 60 of which shrink a file through `sponge` | 405 | 0 | 63 | 139 |
 
 The two marks on Linux 7.3 are right: they are on an archive while it has only its first parts, and the last part ends them.
-† Not run again after the third fix below. Until then these rows had 6 and 1 marks in every column.
 
 Healthy work found three faults in the new rules:
 

@@ -63,7 +63,7 @@ func (c *Core) bytesToCheck(n *node) (_ io.ReaderAt, fetches bool) {
 	return database.ReaderFunc(func(p []byte, at int64) (int, error) { return w.draft.ReadAt(ctx, p, at) }), fetches
 }
 
-// surveyAhead puts a slow check in the background, since every open waits for a release. It may unlock the core.
+// surveyAhead has a slow check postpone the release, since every open waits for that. It may unlock the core.
 func (c *Core) surveyAhead(h *handle) {
 	n, w := h.node, h.node.work
 	if w == nil || !h.wrote || h.use == nil || max(w.draft.Size(), w.baseSize) <= format.Small {
@@ -77,9 +77,7 @@ func (c *Core) surveyAhead(h *handle) {
 		defer n.writing.Unlock()
 	}
 	if c.mu.Lock(); isDear && n.work == w {
-		survey := held.NewSurvey(source, w.draft.Size())
-		w.survey = survey
-		c.spawn(func() { survey.Shape() })
+		w.survey = held.NewSurvey(source, w.draft.Size())
 	}
 }
 

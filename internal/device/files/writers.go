@@ -157,6 +157,9 @@ func (c *Core) postponeRelease(number Handle, h *handle) {
 		e.folder.queue.Waiting.Hold(h.use.turn)
 		e.folder.queue.Bar(h.use.turn)
 	}
+	if survey := h.node.work.survey; survey.IsUnderWay() {
+		c.spawn(func() { survey.Shape() })
+	}
 	if !c.awaiting {
 		c.awaiting = true
 		c.spawn(c.awaitFates)
