@@ -10,6 +10,6 @@ Offline, or for a file that takes longer, the old result stands and is marked.
 **Rejected.** A draft on top of a revision that is fetched on demand needs no wait, but its writes would fail once the device went offline.
 Replaying the writes at the close would replace a draft that the program had fsynced.
 
-**Left.** Stores through a mapping arrive as whole pages of the colleague's bytes, so they still mix, in a conflict copy with no mark.
+**Left.** Stores through a mapping arrive as whole pages of the colleague's bytes, so they still mix, in a conflict copy that is marked.
 
 Two tests had asserted the mixed bytes, and now assert the program's own.

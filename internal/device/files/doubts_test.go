@@ -200,3 +200,21 @@ func TestAFileThatIsMovedAsideMayBeMadeAnew(t *testing.T) {
 		require.Equal(t, tree{"d": "/", "d/doc": "new", "d/kept": unread}, requireSame(a, b))
 	})
 }
+
+func TestAStalePatchThroughAMappingIsMarked(t *testing.T) {
+	inBubble(t, func(t *testing.T, s *servers) {
+		a, b, _ := overwritten(s, func(*member) {})
+		editor := a.as(newEditor())
+		editor.read("d/doc")
+		b.rewrite("d/doc", noise(1, 8192))
+		settle(b, a)
+		f, page := editor.open("d/doc", os.O_RDWR), make([]byte, 4096)
+		_, err := editor.ReadPages(t.Context(), f.handle, page, 0)
+		require.NoError(t, err)
+		page[0]++
+		require.NoError(t, editor.Write(t.Context(), 0, f.handle, page, 0))
+		f.close()
+		require.Len(t, requireSame(a, b), 3)
+		require.Equal(t, 1, a.Status().Doubted)
+	})
+}

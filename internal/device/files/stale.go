@@ -64,6 +64,9 @@ func (c *Core) judgeEdit(n *node, p Process, h *handle, change edit) bool {
 	}
 	if r := c.rereadings[h]; p == 0 && r != nil {
 		r.NoteMappedWrite()
+		if e := c.entryOf(n); e != nil && harm == seen.Patch && c.seen.Program(h.opener).Stale(c.targetOf(e), harm) {
+			n.work.mixes = true // Its stores come in whole pages of the colleague's bytes.
+		}
 	}
 	return c.judgeWriter(n, cmp.Or(p, h.opener), h, max(harm, h.harm))
 }
