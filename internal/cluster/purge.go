@@ -17,8 +17,8 @@ import (
 	"vouch/internal/wire"
 )
 
-// maxPurgedPaths of a file's latest are told to devices.
-const maxPurgedPaths = 16
+// So many of a file's latest paths and outlines are told to devices.
+const maxPurgedPaths, maxPurgedOutlines = 16, 256
 
 // Purged is what a purge removed, and where the same bytes may remain. Paths start with the folder's name.
 type Purged struct {
@@ -32,14 +32,15 @@ type Purged struct {
 // Purge is the files that have a path, or had it when they were deleted.
 type Purge struct {
 	Purged
-	folder *wire.Folder
-	paths  map[uint64][][]byte // Each file's, oldest first.
-	blocks map[wire.Hash]bool
+	folder   *wire.Folder
+	paths    map[uint64][][]byte // Each file's, oldest first.
+	blocks   map[wire.Hash]bool
+	outlines map[uint64][]uint64
 }
 
 // PlanPurge changes nothing.
 func (a *Admin) PlanPurge(ctx context.Context, folder *wire.Folder, within string) (*Purge, error) {
-	p := &Purge{Purged: Purged{Path: folder.Name + "/" + within}, folder: folder, paths: map[uint64][][]byte{}, blocks: map[wire.Hash]bool{}}
+	p := &Purge{Purged: Purged{Path: folder.Name + "/" + within}, folder: folder, paths: map[uint64][][]byte{}, blocks: map[wire.Hash]bool{}, outlines: map[uint64][]uint64{}}
 	files, isDirectory := []uint64(nil), false
 	err := a.eachFound(ctx, folder.Id, within, func(r *wire.Revision, at []byte) {
 		if string(at) == within && r.Kind == wire.Kind_DIRECTORY {
@@ -60,7 +61,10 @@ func (a *Admin) PlanPurge(ctx context.Context, folder *wire.Folder, within strin
 		if err := a.eachRevision(ctx, &wire.HistoryRequest{Folder: folder.Id, File: file}, func(r *wire.Revision, at []byte) {
 			earlier := slices.DeleteFunc(p.paths[file], func(other []byte) bool { return bytes.Equal(other, at) })
 			p.paths[file] = append(earlier[max(0, len(earlier)+1-maxPurgedPaths):], at)
-			p.Revisions++
+			if p.Revisions++; r.Content != nil {
+				all := slices.Compact(append(p.outlines[file], wire.Outline(r.Content.Size, r.Attributes.GetMtimeNs())))
+				p.outlines[file] = all[max(0, len(all)-maxPurgedOutlines):]
+			}
 			for _, hash := range wire.SplitHashes(r.Content.GetHashes()) {
 				p.blocks[hash] = true
 			}
@@ -75,7 +79,7 @@ func (a *Admin) PlanPurge(ctx context.Context, folder *wire.Folder, within strin
 func (a *Admin) Purge(ctx context.Context, p *Purge) error {
 	order := &wire.Order{Folder: p.folder, Action: fmt.Sprintf("purge %.*s", longestError, strconv.Quote(p.Path))}
 	for file, paths := range p.paths {
-		purge := &wire.Purge{File: file, TimeNs: time.Now().UnixNano()}
+		purge := &wire.Purge{File: file, TimeNs: time.Now().UnixNano(), Outlines: p.outlines[file]}
 		for _, at := range paths {
 			if taken, err := a.isAnothers(ctx, p, at); err != nil {
 				return err

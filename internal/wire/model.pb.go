@@ -695,6 +695,7 @@ type Purge struct {
 	File          uint64                 `protobuf:"fixed64,1,opt,name=file,proto3" json:"file,omitempty"`
 	Paths         [][]byte               `protobuf:"bytes,2,rep,name=paths,proto3" json:"paths,omitempty"` // Those that it has had in its folder, by which a quarantine knows it.
 	TimeNs        int64                  `protobuf:"fixed64,3,opt,name=time_ns,json=timeNs,proto3" json:"time_ns,omitempty"`
+	Outlines      []uint64               `protobuf:"fixed64,4,rep,packed,name=outlines,proto3" json:"outlines,omitempty"` // The Outline of each of its latest revisions.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -748,6 +749,13 @@ func (x *Purge) GetTimeNs() int64 {
 		return x.TimeNs
 	}
 	return 0
+}
+
+func (x *Purge) GetOutlines() []uint64 {
+	if x != nil {
+		return x.Outlines
+	}
+	return nil
 }
 
 // Fork is where a restore or a recovery went on with a folder's log. Any history that it gave up shares no more than that.
@@ -1520,11 +1528,12 @@ const file_model_proto_rawDesc = "" +
 	"\x06unread\x18\x02 \x01(\bR\x06unread\x12\x16\n" +
 	"\x06author\x18\x03 \x01(\tR\x06author\x12\x1a\n" +
 	"\breplaced\x18\x04 \x01(\tR\breplaced\x12\x16\n" +
-	"\x06before\x18\x05 \x01(\fR\x06before\"J\n" +
+	"\x06before\x18\x05 \x01(\fR\x06before\"f\n" +
 	"\x05Purge\x12\x12\n" +
 	"\x04file\x18\x01 \x01(\x06R\x04file\x12\x14\n" +
 	"\x05paths\x18\x02 \x03(\fR\x05paths\x12\x17\n" +
-	"\atime_ns\x18\x03 \x01(\x10R\x06timeNs\"(\n" +
+	"\atime_ns\x18\x03 \x01(\x10R\x06timeNs\x12\x1a\n" +
+	"\boutlines\x18\x04 \x03(\x06R\boutlines\"(\n" +
 	"\x04Fork\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x10\n" +
 	"\x03seq\x18\x02 \x01(\x04R\x03seq\"z\n" +

@@ -37,7 +37,7 @@ func filesWith(text string, roots ...string) (found []string) {
 
 func TestAPurgedFileLeavesEveryDisk(t *testing.T) {
 	t.Parallel()
-	bed := testbed.Start(t, 2)
+	bed := testbed.Start(t, 3)
 	ana, ben := bed.Device(1), bed.Device(2)
 	var disks []string
 	for _, server := range bed.Servers {
@@ -62,6 +62,8 @@ func TestAPurgedFileLeavesEveryDisk(t *testing.T) {
 	}
 	bed.Shutdown(away)
 	bed.Shutdown("dev2")
+	bed.Shutdown("dev3")
+	require.NoError(t, os.RemoveAll(filepath.Join(bed.Device(3).State, "index")))
 
 	bed.RunAdmin("purge", "shared/pay").Fails(1, "nothing was changed")
 	bed.RunAdmin("purge", "shared/absent", "--yes").Fails(1, "no file has the path")
@@ -76,6 +78,7 @@ func TestAPurgedFileLeavesEveryDisk(t *testing.T) {
 	bed.Restart(away)
 	bed.AwaitReady(away)
 	bed.Restart("dev2")
+	bed.Restart("dev3")
 	bed.Sync()
 	bed.RunAdmin("gc").OK()
 	require.NotContains(t, bed.RequireSame(), "pay")
@@ -84,7 +87,7 @@ func TestAPurgedFileLeavesEveryDisk(t *testing.T) {
 	}
 	for _, secret := range secrets {
 		require.Empty(t, filesWith(secret, disks...))
-		require.Eventually(t, func() bool { return filesWith(secret, ana.State, ben.State) == nil }, time.Minute, 100*time.Millisecond)
+		require.Eventually(t, func() bool { return filesWith(secret, ana.State, ben.State, bed.Device(3).State) == nil }, time.Minute, 100*time.Millisecond)
 	}
 	require.Equal(t, common, ben.Run("cat", ben.Path("copy"), "--revision", ben.History("copy")[0].Revision).OK())
 	bed.RunAdmin("fsck", "--repair").OK()

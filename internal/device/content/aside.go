@@ -26,6 +26,10 @@ func (v *Version) SetAside(reason string) (quarantine.Item, error) {
 	return v.setAside(reason, v.ReadAt)
 }
 
+func (v *Version) quarantine() *quarantine.Store {
+	return v.store.cfg.Quarantine.From(v.currentName().File)
+}
+
 // verifiedRead is the ReadAt of a version or a draft.
 type verifiedRead func(ctx context.Context, p []byte, offset int64) (int, error)
 
@@ -34,7 +38,7 @@ func (v *Version) setAside(reason string, read verifiedRead) (quarantine.Item, e
 	if err := v.store.checkFits(v.copyBytes()); err != nil {
 		return quarantine.Item{}, err
 	}
-	kept, path := v.store.cfg.Quarantine, v.currentName().Path
+	kept, path := v.quarantine(), v.currentName().Path
 	if !v.fillGaps() {
 		return kept.Keep(path, reason+quarantine.OnlyChangedBlocks, v.copyRemains)
 	}
@@ -148,7 +152,7 @@ func (v *Version) SetAsideIfDamaged(ctx context.Context, reason string) error {
 	} else if !errors.Is(err, ErrUnavailable) {
 		return err
 	}
-	_, err = s.cfg.Quarantine.Keep(v.currentName().Path, reason, func(file disk.File) error {
+	_, err = v.quarantine().Keep(v.currentName().Path, reason, func(file disk.File) error {
 		if err := v.copyRemains(file); err != nil {
 			return err
 		}
@@ -179,7 +183,7 @@ func (d *Draft) SetAside(reason string) (item quarantine.Item, err error) {
 		if sound, _ := v.copyVerified(nil, d.ReadAt); !sound {
 			note = quarantine.Unsound
 		}
-		item, err = s.cfg.Quarantine.Move(v.currentName().Path, reason+note, Path(v.ID()))
+		item, err = v.quarantine().Move(v.currentName().Path, reason+note, Path(v.ID()))
 	}
 	if !movable || errors.Is(err, fs.ErrNotExist) { // An attempt that failed late may have moved it.
 		bytes := v.copyBytes()
@@ -216,3 +220,6 @@ func (d *Draft) scrap(cut func(disk.File) error) {
 		_ = cut(file) // No read depends on it.
 	}
 }
+
+// File returns the id in its Name.
+func (d *Draft) File() uint64 { return d.v.currentName().File }

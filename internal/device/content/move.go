@@ -119,7 +119,7 @@ func (d *Draft) moveAside(reason string) (quarantine.Item, error) {
 	if err := v.gatherOnSideA(); err != nil {
 		return quarantine.Item{}, err
 	}
-	return v.store.cfg.Quarantine.Move(v.currentName().Path, reason, v.sides[0].name)
+	return v.quarantine().Move(v.currentName().Path, reason, v.sides[0].name)
 }
 
 // gatherOnSideA changes no page that the draft reads.
@@ -156,5 +156,5 @@ func (v *Version) LinkAside(reason string) (quarantine.Item, error) {
 	if sound, _ := v.copyVerified(nil, v.ReadAt); !sound {
 		reason += quarantine.Unsound
 	}
-	return v.store.cfg.Quarantine.Link(v.currentName().Path, reason, Path(v.Manifest().Body))
+	return v.quarantine().Link(v.currentName().Path, reason, Path(v.Manifest().Body))
 }

@@ -274,6 +274,7 @@ func (r *rebuilder) settleStrangers() error {
 	for _, found := range r.strangers {
 		safe, settled := r.explained[found.inode], false
 		r.locked(func() {
+			safe = safe || r.purger().Covers(r.folder.shared(), found.path, found.info)
 			settled = r.adoptInPlace(found, r.get(key{r.folder, r.owners[found.inode].entry}), safe) || r.adoptInPlace(found, r.localAt(found.path), safe)
 		})
 		if settled {

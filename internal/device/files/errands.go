@@ -120,7 +120,7 @@ func (c *Core) runErrand(job *errand) (err error) {
 	switch {
 	case job.wasSent:
 	case job.draft != nil:
-		job.draft.Rename(content.Name{Path: job.Path})
+		job.draft.Rename(content.Name{File: job.draft.File(), Path: job.Path})
 		_, err = job.draft.SetAside(job.Reason)
 	case job.id != 0 && job.Saved == nil:
 		if _, err = c.quarantine.Move(job.Path, job.Reason, content.Path(content.ID(job.id))); disk.IsAbsence(err) {

@@ -9,6 +9,7 @@ import (
 
 	"vouch/internal/device/entry"
 	"vouch/internal/device/fetch"
+	"vouch/internal/device/purged"
 	"vouch/internal/device/safe"
 	"vouch/internal/wire"
 )
@@ -21,7 +22,7 @@ func (c *Core) Learn(update *wire.Update) error {
 	if err := wire.CheckRevisions(update.Revisions); err != nil {
 		return err
 	}
-	c.takePurges(update.Folder, purgesIn(update.Revisions))
+	c.takePurges(update.Folder, purged.In(update.Revisions))
 	var err error
 	arrived := &learning{inline: fetch.NewInline(update.Blocks)}
 	done := c.cfg.Kernel.Expect(c.cachedOf(update))

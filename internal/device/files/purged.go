@@ -1,44 +1,33 @@
 package files
 
 import (
-	"errors"
 	"slices"
-	"time"
 
 	"vouch/internal/device/outbox"
+	"vouch/internal/device/purged"
+	"vouch/internal/device/tree"
 	"vouch/internal/wire"
 )
 
-// takePurges drops purged files before the cursor passes them, so that a crash only has it done again. The core is not locked.
+// forPurges is the core as a purged.Core.
+type forPurges struct{ view }
+
+func (c *Core) purger() purged.Purger {
+	return purged.Purger{Core: forPurges{view{c}}, Index: c.index, Quarantine: c.quarantine, Heard: tree.Table(doubtTable)}
+}
+
+func (v forPurges) Drop(k tree.Key)      { v.c.dropPurged(v.file(k)) }
+func (v forPurges) FinishErrands() error { return v.c.runErrands() }
+
 func (c *Core) takePurges(folder uint64, purges []*wire.Purge) {
-	if len(purges) == 0 {
-		return
-	}
-	// A device that no longer has the file may have set a later one aside under its path.
-	until := map[string]time.Time{}
-	inChunks(c, purges, func(p *wire.Purge) {
-		f := c.folderWithID(folder)
-		if f == nil {
-			return
-		}
-		at := time.Unix(0, p.TimeNs)
-		if e := c.get(key{f, p.File}); e != nil && !e.isDir() {
-			at = c.cfg.Clock().AddDate(100, 0, 0)
-			until[c.path(e)] = at
-			c.dropPurged(e)
-		}
-		for _, within := range p.Paths {
-			if path := f.Name + "/" + string(within); at.After(until[path]) {
-				until[path] = at
-			}
-		}
-	})
-	if err := errors.Join(c.runErrands(), c.quarantine.DropUntil(until)); err != nil {
+	if err := c.purger().Take(folder, purges); err != nil {
 		c.locked(func() {
 			c.notify("", "the quarantine may still have a file that an administrator has purged: "+err.Error())
 		})
 	}
 }
+
+func (r *rebuilder) repeatPurges() error { return r.purger().Rebuilt(r.folder.shared()) }
 
 // dropPurged keeps nothing of a file, not even work that builds on it.
 func (c *Core) dropPurged(e *file) {
@@ -63,13 +52,4 @@ func (c *Core) dropPurged(e *file) {
 	c.supersede(e)
 	e.Earlier, e.Unsent, e.AttributesUnsent = nil, nil, false
 	c.withdraw(e)
-}
-
-func purgesIn(revisions []*wire.Revision) (purges []*wire.Purge) {
-	for _, r := range revisions {
-		if r.Purge != nil {
-			purges = append(purges, r.Purge)
-		}
-	}
-	return purges
 }

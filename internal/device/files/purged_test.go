@@ -22,7 +22,8 @@ func (s *servers) purge(p *wire.Purge) {
 func (m *member) purgeOf(name string) *wire.Purge {
 	info, err := m.Inspect("shared/" + name)
 	require.NoError(m.t, err)
-	return &wire.Purge{File: info.File, Paths: [][]byte{[]byte(name)}, TimeNs: time.Now().UnixNano()}
+	outline := wire.Outline(info.Shown.Content.Size, info.Shown.Attributes.MtimeNs)
+	return &wire.Purge{File: info.File, Paths: [][]byte{[]byte(name)}, TimeNs: time.Now().UnixNano(), Outlines: []uint64{outline}}
 }
 
 func (m *member) setHalfAside(name string) {
@@ -103,5 +104,84 @@ func TestAnOldPurgeSparesALaterFilesQuarantine(t *testing.T) {
 		a.comeBack()
 		require.Equal(t, "new", a.read("pay"))
 		require.Equal(t, 1, a.Status().Quarantined)
+	})
+}
+
+func TestAPurgeFindsWhatWasSetAsideBeforeItsDirectoryMoved(t *testing.T) {
+	inBubble(t, func(t *testing.T, s *servers) {
+		a := s.join("a")
+		a.mkdir("old")
+		a.write("old/pay", "figures")
+		a.setHalfAside("old/pay")
+		a.rename("old", "new")
+		a.wait()
+		s.purge(a.purgeOf("new/pay"))
+		a.wait()
+		require.Empty(t, a.keptAside())
+	})
+}
+
+func TestADeviceThatLostItsIndexWhileAwayKeepsOnlyItsOwnWorkAtAPurgedPath(t *testing.T) {
+	inBubble(t, func(t *testing.T, s *servers) {
+		a, b, c := s.join("a"), s.join("b"), s.join("c")
+		c.disconnect()
+		c.write("pay", "its own")
+		time.Sleep(time.Minute)
+		a.write("pay", "figures")
+		settle(a, b)
+		b.loseIndex()
+		c.loseIndex()
+		s.purge(a.purgeOf("pay"))
+		time.Sleep(time.Minute)
+		b.comeBack()
+		c.comeBack()
+		time.Sleep(time.Minute)
+		require.Empty(t, b.keptAside())
+		require.Empty(t, b.plainTree())
+		require.Zero(t, b.bodyBytes())
+		require.Equal(t, []string{"its own"}, c.quarantined())
+	})
+}
+
+func TestAnEditThatWasInFlightAsTheIndexWasLostGoesWithItsPurgedFile(t *testing.T) {
+	inBubble(t, func(t *testing.T, s *servers) {
+		a := s.join("a")
+		a.write("pay", "figures")
+		a.wait()
+		purge := a.purgeOf("pay")
+		a.open("pay", overwrite).write("half")
+		time.Sleep(time.Minute)
+		a.kill()
+		require.NoError(t, a.disk.Destroy("index"))
+		s.purge(purge)
+		a.comeBack()
+		require.Empty(t, a.keptAside())
+	})
+}
+
+func TestAPurgeThatIsRepeatedLateReachesWhatARestoreSetAside(t *testing.T) {
+	inBubble(t, func(t *testing.T, s *servers) {
+		a, b := s.join("a"), s.join("b")
+		a.write("first", "1")
+		settle(a, b)
+		restore := s.backUp()
+		a.write("pay", "figures")
+		settle(a, b)
+		purge := a.purgeOf("pay")
+		a.disconnect()
+		b.disconnect()
+		restore()
+		s.restored++
+		s.meta.Fork(s.restored)
+		time.Sleep(time.Minute)
+		b.connect()
+		b.wait()
+		b.write("pay", "new")
+		b.setHalfAside("pay")
+		require.Equal(t, []string{"figures", "half"}, b.quarantined())
+		s.purge(purge)
+		b.wait()
+		require.Equal(t, []string{"half"}, b.quarantined())
+		require.Equal(t, tree{"first": "1", "pay": "new"}, b.tree())
 	})
 }

@@ -185,7 +185,7 @@ func (c *Core) rebuild(f *folder) error {
 
 	c.adoptMu.Lock()
 	defer c.adoptMu.Unlock()
-	if err := inOrder(r.findUndone, r.findUnusedBodies, r.adoptPlainFiles, r.adoptLooseBodies, r.recallHistory, r.settleInFlight, r.settleStrangers, r.reportLostSaves); err != nil {
+	if err := inOrder(r.findUndone, r.findUnusedBodies, r.adoptPlainFiles, r.adoptLooseBodies, r.recallHistory, r.settleInFlight, r.settleStrangers, r.repeatPurges, r.reportLostSaves); err != nil {
 		return err
 	}
 	c.locked(func() {

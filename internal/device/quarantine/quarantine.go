@@ -51,6 +51,7 @@ type Item struct {
 	File   string    `json:"file"` // The absolute path of the kept bytes.
 	Size   int64     `json:"size"`
 	Time   time.Time `json:"time"`
+	Source uint64    `json:"-"` // The id of the file that it came from, or zero.
 }
 
 type about struct {
@@ -58,10 +59,16 @@ type about struct {
 	Path    []byte    `json:"path"` // Names need not be UTF-8.
 	Reason  string    `json:"reason"`
 	Time    time.Time `json:"time"`
+	Source  uint64    `json:"source,omitempty"`
 }
 
 // Store is a device's quarantine. It is safe for concurrent use.
 type Store struct {
+	*shared
+	source uint64
+}
+
+type shared struct {
 	disk  disk.FS
 	clock clock.Clock
 
@@ -73,8 +80,11 @@ type Store struct {
 
 // New returns the quarantine of the state directory that state is rooted at.
 func New(state disk.FS, clk clock.Clock, random io.Reader) *Store {
-	return &Store{disk: state, clock: clk, random: random}
+	return &Store{shared: &shared{disk: state, clock: clk, random: random}}
 }
+
+// From returns the same quarantine, but what is added through it has a file's id as its Source.
+func (s *Store) From(file uint64) *Store { return &Store{s.shared, file} }
 
 // Keep adds an item whose bytes fill writes. It is durable on return.
 func (s *Store) Keep(filePath, reason string, fill func(disk.File) error) (Item, error) {
@@ -206,7 +216,7 @@ func (s *Store) newID() (string, error) {
 
 func (s *Store) describe(dir, filePath, reason string) error {
 	return s.write(path.Join(dir, aboutName), os.O_CREATE|os.O_TRUNC, func(file disk.File) error {
-		return json.NewEncoder(io.NewOffsetWriter(file, 0)).Encode(about{formatVersion, []byte(filePath), reason, s.clock()})
+		return json.NewEncoder(io.NewOffsetWriter(file, 0)).Encode(about{formatVersion, []byte(filePath), reason, s.clock(), s.source})
 	})
 }
 
@@ -250,7 +260,7 @@ func (s *Store) Get(id string) (Item, error) {
 	if err != nil || described.Version != formatVersion {
 		described = about{Reason: "its description is unreadable"}
 	}
-	return Item{id, string(described.Path), described.Reason, s.disk.Path(kept), info.Size(), described.Time}, nil
+	return Item{id, string(described.Path), described.Reason, s.disk.Path(kept), info.Size(), described.Time, described.Source}, nil
 }
 
 func (s *Store) readAbout(id string) (about, error) {
@@ -306,11 +316,11 @@ func (s *Store) Drop(id string) error {
 	return s.disk.SyncDir(root)
 }
 
-// DropUntil deletes, for each path, the items that were set aside up to its time.
-func (s *Store) DropUntil(until map[string]time.Time) error {
+// DropAll is Drop for each item that matches.
+func (s *Store) DropAll(matches func(Item) bool) error {
 	items, err := s.List()
 	for _, item := range items {
-		if at, named := until[item.Path]; named && !item.Time.After(at) {
+		if matches(item) {
 			err = errors.Join(err, s.Drop(item.ID))
 		}
 	}

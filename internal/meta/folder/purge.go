@@ -1,6 +1,7 @@
 package folder
 
 import (
+	"cmp"
 	"errors"
 
 	"vouch/internal/meta/formats"
@@ -39,16 +40,15 @@ func (s shard) purge(command *wire.PurgeCommand, timeNs int64) {
 		return
 	}
 	kv.Save(s.tx, v.purgeKey(purge.File), purge)
-	if state.Usage.Purges++; head == nil {
-		return
-	}
-	if head.Purge == nil {
-		op := &wire.Op{Id: derive(v.purgeKey(head.File), 0)[:wire.IDSize], Verb: wire.Op_DELETE}
+	if state.Usage.Purges++; head.GetPurge() == nil {
+		// Devices are told even of a file that has expired or that a restore has lost, since a quarantine may have it.
+		last := cmp.Or(head, &wire.Revision{Place: &wire.Place{Directory: wire.RootDirectory, Name: []byte("purged")}, Kind: wire.Kind_FILE})
+		op := &wire.Op{Id: derive(v.purgeKey(purge.File), 0)[:wire.IDSize], Verb: wire.Op_DELETE}
 		w := &writer{view: v, result: s.Result, tx: s.tx, format: s.format, folder: state, period: s.State.Period, device: command.Device, timeNs: timeNs, savedNs: timeNs, op: op}
-		w.add(head, &wire.Revision{Id: op.Id, File: head.File, Kind: head.Kind, Place: head.Place, Deleted: true, Purge: purge})
+		w.add(head, &wire.Revision{Id: op.Id, File: purge.File, Kind: last.Kind, Place: last.Place, Deleted: true, Purge: purge})
 		s.Commits = append(s.Commits, w.finish()...)
 	}
-	s.More = !e.blankChain(v, state.Usage, v.head(head.File))
+	s.More = !e.blankChain(v, state.Usage, v.head(purge.File))
 	e.release()
 }
 

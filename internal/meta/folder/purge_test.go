@@ -81,6 +81,7 @@ func TestPurgesKeepEveryCountExact(t *testing.T) {
 					s.purge(file)
 				}
 			}
+			s.purge(s.random.Uint64() | 2)
 			s.wait(47 * day)
 			usage := s.usage()
 			usage.Purges = 0

@@ -1,0 +1,138 @@
+// Package purged rids a device of the files that an administrator has purged.
+//
+// A quarantine knows most items by their file's id. The rest are known by their path and time, and
+// plain files that outlive the index by their path and wire.Outline: other work may have had that name.
+package purged
+
+import (
+	"bytes"
+	"errors"
+	"io/fs"
+	"slices"
+	"time"
+
+	"vouch/internal/device/index"
+	"vouch/internal/device/quarantine"
+	"vouch/internal/device/tree"
+	"vouch/internal/wire"
+)
+
+// Core is what a Purger asks of the file system.
+type Core interface {
+	tree.Tree
+	// Drop keeps nothing of a file, not even work that builds on it. The core is locked.
+	Drop(tree.Key)
+	// FinishErrands returns once all that is on its way to quarantine is there. The core is not locked.
+	FinishErrands() error
+}
+
+// Purger has no state outside the index.
+type Purger struct {
+	Core       Core
+	Index      *index.Index
+	Quarantine *quarantine.Store
+	// Heard is emptied when a rebuild ends. Until then: folder, a path's sum, file → wire.Purge.
+	Heard tree.Table
+}
+
+// In returns the purges among some revisions.
+func In(revisions []*wire.Revision) (purges []*wire.Purge) {
+	for _, r := range revisions {
+		if r.Purge != nil {
+			purges = append(purges, r.Purge)
+		}
+	}
+	return purges
+}
+
+// doomed is what a quarantine must lose.
+type doomed struct {
+	files map[uint64]bool
+	paths map[string]bool      // Of files that were still here, so that no later one can have had them.
+	until map[string]time.Time // For other paths.
+}
+
+func newDoomed() doomed {
+	return doomed{map[uint64]bool{}, map[string]bool{}, map[string]time.Time{}}
+}
+
+func (d doomed) add(f *tree.Folder, p *wire.Purge, isHere bool) {
+	d.files[p.File] = true
+	for _, within := range p.Paths {
+		if path, at := f.Name+"/"+string(within), time.Unix(0, p.TimeNs); isHere {
+			d.paths[path] = true
+		} else if at.After(d.until[path]) {
+			d.until[path] = at
+		}
+	}
+}
+
+func (d doomed) has(item quarantine.Item) bool {
+	until, named := d.until[item.Path]
+	return d.files[item.Source] || d.paths[item.Path] || named && !item.Time.After(until)
+}
+
+// Take runs unlocked, before the cursor passes the purges, so that a crash only has it done again.
+func (p Purger) Take(folder uint64, purges []*wire.Purge) error {
+	if len(purges) == 0 {
+		return nil
+	}
+	d := newDoomed()
+	tree.InChunks(p.Core, purges, func(purge *wire.Purge) {
+		f := tree.FolderWithID(p.Core, folder)
+		if f == nil || purge.File <= wire.RootDirectory {
+			return
+		}
+		e := p.Core.Get(f.Key(purge.File))
+		isHere := e.Entry != nil && e.Kind != wire.Kind_DIRECTORY
+		if d.add(f, purge, isHere); isHere {
+			d.paths[p.Core.Path(e)] = true
+			p.Core.Drop(e.Key)
+		}
+		if f.Rebuilding {
+			p.remember(f, purge)
+		}
+	})
+	return errors.Join(p.Core.FinishErrands(), p.Quarantine.DropAll(d.has))
+}
+
+func sumOf(within []byte) uint64 {
+	hash := wire.Sum(within)
+	return tree.LastPart(hash[:])
+}
+
+func (p Purger) remember(f *tree.Folder, purge *wire.Purge) {
+	value, _ := purge.MarshalVT()
+	for _, within := range purge.Paths {
+		p.Index.Put(p.Heard.In(f, sumOf(within), purge.File), value)
+	}
+}
+
+// Covers reports whether a plain file that a rebuild has found is a purged revision. The core is locked.
+func (p Purger) Covers(f *tree.Folder, within string, info fs.FileInfo) bool {
+	outline := wire.Outline(uint64(info.Size()), info.ModTime().UnixNano())
+	return slices.ContainsFunc(p.heard(p.Heard.In(f, sumOf([]byte(within)))), func(purge *wire.Purge) bool { return slices.Contains(purge.Outlines, outline) })
+}
+
+// Rebuilt runs unlocked, once a rebuild has set aside the saves that were in flight.
+func (p Purger) Rebuilt(f *tree.Folder) error {
+	d := newDoomed()
+	p.Core.Locked(func() {
+		for _, purge := range p.heard(p.Heard.In(f)) {
+			d.add(f, purge, false)
+		}
+	})
+	if len(d.files) == 0 {
+		return nil
+	}
+	return p.Quarantine.DropAll(d.has)
+}
+
+func (p Purger) heard(prefix []byte) (purges []*wire.Purge) {
+	for row, value := range p.Index.From(prefix, prefix) {
+		if purge := new(wire.Purge); !bytes.Equal(row, prefix) && purge.UnmarshalVT(value) == nil {
+			purges = append(purges, purge)
+		}
+	}
+	return purges
+}
