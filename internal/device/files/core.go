@@ -139,7 +139,7 @@ func (c *Core) Close() error {
 	}
 	c.stop()
 	c.background.Wait()
-	c.locked(c.copiers.Purge)
+	c.locked(c.stopWaiting)
 	c.publishDue(true) // So that each has its id, and no copy of this index can send it twice.
 	c.closeKnowledge()
 	if c.unsentNotes != nil {

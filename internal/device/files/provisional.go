@@ -9,6 +9,7 @@ import (
 	"vouch/internal/device/finished"
 	"vouch/internal/device/seen"
 	"vouch/internal/device/settle"
+	"vouch/internal/device/sharing"
 	"vouch/internal/device/timings"
 	"vouch/internal/wire"
 )
@@ -83,4 +84,26 @@ func (c *Core) rulesAreBeingWritten(e *file) bool {
 		}
 	}
 	return false
+}
+
+// stopWaiting runs as the client stops. That cuts off whatever job might have brought the rules.
+func (c *Core) stopWaiting() {
+	for k := range c.due {
+		if e := c.get(k); e != nil && c.provisional.Contains(e.inode()) {
+			c.keepIfPrivate(e)
+		}
+	}
+	c.copiers.Purge()
+}
+
+// keepIfPrivate ends the wait of a new file whose job was cut off. Keeping them all would leave a person to accept every interrupted copy.
+func (c *Core) keepIfPrivate(e *file) {
+	if e.exists() && e.Agreed == nil && e.Sharing == entry.Sharing_BY_RULES && c.soundsPrivate(e) {
+		e.Ignored = true
+		c.save(e)
+	}
+}
+
+func (c *Core) soundsPrivate(e *file) bool {
+	return e.Kind == wire.Kind_FILE && !isRulesFile(e.Place) && sharing.SoundsPrivate(string(c.parent(e).GetPlace().GetName()), string(e.Place.Name))
 }

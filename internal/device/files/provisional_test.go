@@ -135,6 +135,33 @@ func TestAFileThatIsUnpackedInTwoStepsWaitsForItsRules(t *testing.T) {
 	})
 }
 
+func TestASecretThatIsUnpackedAsTheClientEndsStays(t *testing.T) {
+	for name, end := range map[string]func(*member){"killed": (*member).crash, "stopped": (*member).startAgain} {
+		t.Run(name, func(t *testing.T) {
+			inBubble(t, func(t *testing.T, s *servers) {
+				a, b := s.join("a"), s.join("b")
+				a.write("public.key", "work")
+				tar := a.tool("tar")
+				tar.mkdir("keys")
+				tar.write("key", "secret")
+				tar.write("keys/server", "secret")
+				tar.write("code", "work")
+				time.Sleep(time.Second)
+				end(a) // Its rules never come.
+				requireNoLeak(a, b)
+				require.ElementsMatch(t, []string{"public.key", "keys", "code"}, b.names(""))
+				require.ElementsMatch(t, []string{"key", "keys/server"}, a.problemPaths())
+
+				a.write(rulesName, "keys/*\n")
+				require.NoError(t, a.Accept("shared/key"))
+				settle(a, b)
+				require.Equal(t, "secret", b.read("key"))
+				require.Empty(t, a.Status().Problems)
+			})
+		})
+	}
+}
+
 func TestEachSaveOfACopierIsARevisionAndLeavesAsItEnds(t *testing.T) {
 	inBubble(t, func(t *testing.T, s *servers) {
 		cp := s.join("a").tool("cp")

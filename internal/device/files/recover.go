@@ -12,6 +12,7 @@ import (
 	"vouch/internal/device/index"
 	"vouch/internal/device/outbox"
 	"vouch/internal/device/patient"
+	"vouch/internal/device/settle"
 	"vouch/internal/device/verdict"
 	"vouch/internal/wire"
 )
@@ -250,6 +251,8 @@ func (c *Core) recoverEntry(r *recovery, e *file) {
 	}
 	if r.stale {
 		c.abandonUnsent(e)
+	} else if e.Turn != 0 {
+		c.keepIfPrivate(e)
 	}
 	var kept []*entry.Stored
 	for _, stored := range e.Copies() {
@@ -402,6 +405,9 @@ func (c *Core) recoverDraft(n *node, found *content.Recovered) {
 		survey.Shape()
 	}
 	c.locked(func() {
+		if w := n.work; w != nil && settle.BringsTrees(string(w.Writer)) && (found.Version != nil || found.Marked && !w.Unmarked) {
+			c.keepIfPrivate(c.entryOf(n))
+		}
 		switch w := n.work; {
 		case w == nil: // It was a journal, and went with its database.
 		case found.Version != nil:

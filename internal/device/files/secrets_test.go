@@ -2,6 +2,7 @@ package files_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -120,5 +121,38 @@ func TestALikelySecretStaysInPlaceWhenTheIndexIsLost(t *testing.T) {
 		a.comeBack()
 		requireNoLeak(a, b)
 		require.Equal(t, "secret", a.read(".env"))
+	})
+}
+
+func TestALikelySecretThatAColleaguesDisplacesIsStillOne(t *testing.T) {
+	inBubble(t, func(t *testing.T, s *servers) {
+		a, b := s.join("a"), s.join("b")
+		a.write(".env", "secret")
+		b.write(".env", "template")
+		require.NoError(t, b.Accept("shared/.env"))
+		settle(b, a)
+		require.NoError(t, a.Accept("shared"))
+		requireNoLeak(a, b)
+		require.Len(t, a.names(""), 2)
+	})
+}
+
+func TestARaceOnALikelySecretThatWasAcceptedEndsLikeAnyOther(t *testing.T) {
+	inBubble(t, func(t *testing.T, s *servers) {
+		a, b := s.join("a"), s.join("b")
+		a.write(".env", "template")
+		require.NoError(t, a.Accept("shared/.env"))
+		settle(a, b)
+		b.disconnect()
+		a.write(".env", "first")
+		b.write(".env", "second")
+		a.wait()
+		b.connect()
+		settle(b, a)
+		require.Len(t, requireSame(a, b), 2)
+		require.Equal(t, "first", b.read(".env"))
+		b.rename(slices.Max(b.names("")), ".env")
+		settle(b, a)
+		require.Equal(t, tree{".env": "second"}, requireSame(a, b))
 	})
 }

@@ -9,7 +9,9 @@ import (
 
 var (
 	secretDirectories = []string{".ssh", ".aws", ".gnupg"}
-	secretName        = regexp.MustCompile(`(?i)^([.]env([.][\w.-]+)?|id_(rsa|dsa|ecdsa|ed25519)([_-][\w-]+)?|[.](netrc|pgpass|pypirc|git-credentials))$`)
+	secretName        = regexp.MustCompile(`(?i)^([.]env\d*([.][\w.-]+)?|id_(rsa|dsa|ecdsa|ed25519)\d*([_-][\w-]+)?([.](pem|key|ppk))?|[.](netrc|pgpass|pypirc|git-credentials))$`)
+	// What file managers, browsers and Vouch itself add to a copy's name.
+	copyMark = regexp.MustCompile(`(?i) ((- )?copy|\d+|\([^)]*\))`)
 	// Projects share these on purpose: patterns to fill in, source code, and what is encrypted.
 	publicName = regexp.MustCompile(`(?i)[._-](examples?|samples?|templates?|tm?pl|dist|defaults?|schema|public)([._-]|$)|[._-](pub|[cm]?[jt]s|py|go|md|enc|gpg|age|vault)$`)
 )
@@ -17,7 +19,7 @@ var (
 // LooksSecret reports whether a path within a folder is a likely secret, which stays on its device until it is accepted.
 // The list is narrow, since each wrong guess holds up ordinary work.
 func LooksSecret(path string, isDir bool) bool {
-	if !strings.HasPrefix(path, ".") && !strings.Contains(path, "/.") && !strings.Contains(path, "id_") {
+	if !strings.HasPrefix(path, ".") && !strings.Contains(path, "/.") && !strings.Contains(strings.ToLower(path), "id_") {
 		return false
 	}
 	names := strings.Split(path, "/")
@@ -32,7 +34,7 @@ func LooksSecret(path string, isDir bool) bool {
 
 // isSecretName takes a backup or a working copy for its original. Some programs put a dot before those.
 func isSecretName(name string) bool {
-	if publicName.MatchString(name) {
+	if name = copyMark.ReplaceAllString(name, ""); publicName.MatchString(name) {
 		return false
 	}
 	original := cmp.Or(Original(name), Stem(name))

@@ -153,13 +153,14 @@ func TestWhichNamesSoundPrivate(t *testing.T) {
 func TestWhichPathsLookSecret(t *testing.T) {
 	for _, path := range []string{
 		".env", "app/.env.local", ".env.production", ".ENV", "id_rsa", "a/id_ed25519_sk", ".netrc", ".ssh/config", "home/.gnupg/keys/a", ".aws/credentials",
-		".env~", "id_rsa.bak", "..env.a8Kq2z", ".id_rsa.a8Kq2z",
+		".env~", "id_rsa.bak", "..env.a8Kq2z", ".id_rsa.a8Kq2z", "ID_RSA", "id_rsa.pem", "id_rsa.ppk", "id_rsa2",
+		".env2", ".env copy", ".env copy 2.local", ".env - Copy", ".env (1)", ".env (conflict from b 2027-01-08 152750 1).local", "id_rsa (copy)",
 	} {
 		require.True(t, LooksSecret(path, false), path)
 	}
 	for _, path := range []string{
 		".env.example", ".env.local.sample", ".env.example.a8Kq2z", ".env.example~", ".env.d.ts", ".envrc", ".env/bin/python", "env", "prod.env", "id_rsa.pub", "id_rsa_test.go",
-		"grid_rsa", ".ssh", "ssh/config", "talk.key", "cacert.pem", "keys/index.js", "secrets/manager.go", "credentials.py",
+		".env copy.example", ".env notes.txt", "id_rsa (1).pub", "grid_rsa", ".ssh", "ssh/config", "talk.key", "cacert.pem", "keys/index.js", "secrets/manager.go", "credentials.py",
 	} {
 		require.False(t, LooksSecret(path, false), path)
 	}
