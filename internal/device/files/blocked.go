@@ -12,6 +12,9 @@ import (
 func (c *Core) hasWay(e *file, place *wire.Place) bool {
 	parent := c.get(key{e.folder, place.Directory})
 	if !parent.exists() || !parent.isDir() {
+		if parent != nil && parent.isDir() && parent.Agreed != nil && c.awaitsCopy(parent) {
+			c.moves().KeepDirectory(parent.shared())
+		}
 		c.noteHider(parent, e)
 		c.block(e, place.Directory, false)
 		return false

@@ -20,6 +20,7 @@ func (c *Core) Defer(folder uint64, deferral *wire.Deferral) {
 		f.queue.Deferral.Deferred(deferral)
 		f.cameClear = f.cameClear && deferral.Reason != wire.Braked
 		c.saveDeferral(f)
+		c.attend.raise()
 		c.announceChange()
 	})
 }

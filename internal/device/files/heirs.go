@@ -34,7 +34,7 @@ func (c *Core) reclaim(p Process, f *folder, place *wire.Place, kind wire.Kind) 
 	switch {
 	case e == nil:
 		return nil
-	case e.Kind != kind, c.isTakenBack(e), c.isMovingAway(e), c.isReplacedByPrivate(p, e):
+	case e.Kind != kind, c.isTakenBack(e), c.moves().KeepsHistoryApart(e.view()), c.isReplacedByPrivate(p, e):
 		c.publish(e, true)
 		return nil
 	case e.Place != nil:

@@ -6,192 +6,101 @@ import (
 	"vouch/internal/device/entry"
 	"vouch/internal/device/moving"
 	"vouch/internal/device/outbox"
-	"vouch/internal/device/report"
+	"vouch/internal/device/tree"
 	"vouch/internal/wire"
 )
 
-// A file is not deleted for others while its copy is on its way to another folder. The deletion waits
-// without a turn, so that its own folder goes on. Only if its name is needed is it queued, and parked there.
+const movingTable table = 'V' // See moving.Moves.
 
-const movingTable table = 'V' // folder, file → the id of its copy's folder, then the copy's, or zero once that has arrived
+type moves = moving.Folder
 
-// moves is what a folder knows of the files that may have been moved into it.
-type moves struct {
-	saves   moving.Saves
-	waiters map[uint64][]key // The deletions that wait for each, in other folders.
+// forMoves is the core as a moving.Core.
+type forMoves struct{ view }
+
+func (c *Core) moves() moving.Moves {
+	return moving.Moves{Core: forMoves{view{c}}, Index: c.index, Table: tree.Table(movingTable), Device: c.cfg.Device, Now: c.cfg.Stopwatch}
 }
 
-// wakeOnCopy has an entry revisited at the next change to a copy.
-func wakeOnCopy(e *file, of key) {
-	if of.folder.waiters == nil {
-		of.folder.waiters = map[uint64][]key{}
-	}
-	if waiters := of.folder.waiters[of.id]; len(waiters) == 0 || waiters[len(waiters)-1] != e.key {
-		of.folder.waiters[of.id] = append(waiters, e.key)
-	}
+func (v forMoves) State(f *tree.Folder) *moving.Folder { return &ownFolder(f).moves }
+func (v forMoves) Original(k tree.Key) tree.File       { return v.c.crossedFrom(v.file(k)).view() }
+func (v forMoves) IsRuledOut(k tree.Key) bool          { return v.c.isIgnoredNow(v.file(k)) }
+func (v forMoves) HasOps(f *tree.Folder) bool          { return len(ownFolder(f).queue.Ops) > 0 }
+func (v forMoves) Revisit(k tree.Key)                  { v.c.revisit(v.file(k)) }
+func (v forMoves) WantReview()                         { v.c.attend.raise() }
+
+func (v forMoves) HasParked(f *tree.Folder) bool {
+	return slices.ContainsFunc(ownFolder(f).queue.Ops, func(o *op) bool { return o.State == outbox.Parked })
 }
 
-// noteCopy hears of each entry that may have something to send.
-func (c *Core) noteCopy(e *file) {
-	saves := &e.folder.saves
-	if len(c.all) < 2 || e.Place == nil || e.Unsent == nil && e.Draft == nil && len(c.queued[e.key]) == 0 {
-		return
-	}
-	if len(e.folder.queue.Ops) == 0 {
-		saves.Age(c.cfg.Stopwatch())
-	}
-	if original := c.crossedFrom(e); original != nil {
-		saves.Note(original.id, e.id)
-	} else if content := e.Saved.GetContent(); content.SizeVT() > 0 {
-		saves.Note(moving.Sum(content), e.id)
-	}
+func (v forMoves) IsStopped(f *tree.Folder) bool {
+	return !f.Writer || ownFolder(f).queue.Deferral.Resting()
 }
 
-// copyOf takes an entry that has lost its name. The key is zero if it has no copy.
-func (c *Core) copyOf(e *file) key {
-	if len(c.all) < 2 {
-		return key{}
-	}
-	if value := c.index.Get(movingTable.in(e.folder, e.id)); value != nil {
-		return key{c.folderWithID(lastPart(value[:8])), lastPart(value)}
-	}
-	marks := []uint64{e.id}
-	if content := e.Saved.GetContent(); content.SizeVT() > 0 {
-		marks = append(marks, moving.Sum(content))
-	}
-	for _, mark := range marks {
-		for _, f := range c.all {
-			if k := (key{f, f.saves.Find(mark)}); f != e.folder && k.id != 0 && c.get(k).exists() && c.fateOf(k, e) != moving.Lost {
-				c.rememberCopy(e, k)
-				return k
-			}
-		}
-	}
-	return key{}
+func (v forMoves) IsBeingJudged(k tree.Key) bool {
+	n := v.c.byEntry[ownKey(k)]
+	return n != nil && n.work != nil && n.work.Held == "" && len(n.handles) == 0
 }
 
-func (c *Core) rememberCopy(original *file, k key) {
-	if c.fateOf(k, original) == moving.Arrived {
-		k.id = 0
+func (v forMoves) Ops(k tree.Key) moving.Ops {
+	ops := v.c.queued[ownKey(k)]
+	if len(ops) == 0 {
+		return moving.Ops{}
 	}
-	c.index.Put(movingTable.in(original.folder, original.id), append(encodeCount(k.folder.Id), encodeCount(k.id)...))
+	last, saves := ops[len(ops)-1], func(o *op) bool { return o.Op.Verb == wire.Op_CREATE || o.Op.Verb == wire.Op_WRITE }
+	return moving.Ops{First: ops[0].Position, Last: last.Position, Saves: slices.ContainsFunc(ops, saves), IsParked: last.State == outbox.Parked}
 }
 
-func (c *Core) fateOf(k key, original *file) moving.Fate {
-	if k.folder == nil {
-		return moving.Unwanted
-	} else if k.id == 0 {
-		return moving.Arrived
-	}
-	facts := moving.Copy{Queued: slices.ContainsFunc(c.queued[k], func(o *op) bool { return o.Op.Verb == wire.Op_CREATE || o.Op.Verb == wire.Op_WRITE })}
-	if e := c.get(k); e.exists() {
-		if e.Alive() && !e.isDir() && entry.SameContent(e.Remote.Content, original.Saved.GetContent()) {
-			return moving.Arrived
-		}
-		facts.Unsent, facts.RuledOut = e.Unsent != nil || e.Draft != nil, c.isIgnoredNow(e)
-		facts.Queued = facts.Queued || e.Unsent != nil && e.Turn != 0
-		facts.Landed = e.Alive() && (e.isDir() || e.Remote.Device == c.cfg.Device)
-	}
-	return moving.Judge(facts)
-}
-
-// awaitedCopy returns the copy for which an entry's deletion waits, or nil.
-func (c *Core) awaitedCopy(e *file) *file {
-	if k := c.copyOf(e); c.fateOf(k, e).Waits() {
-		return c.get(k)
-	}
-	return nil
-}
-
-// isMovingAway reports a file that a rename has taken to another folder, so that what takes its name must not replace it yet.
-func (c *Core) isMovingAway(e *file) bool {
-	row := movingTable.in(e.folder, e.id)
-	if c.index.Get(row) == nil {
-		return false
-	}
-	copied := c.awaitedCopy(e)
-	is := copied != nil && !e.isDir() && copied.folder.saves.Find(e.id) != 0
-	if !is {
-		c.index.Delete(row)
-	}
-	return is
-}
-
-// forgetCopy runs when an entry may be about to go though it is not lost: a program moves or removes it, or it merges.
-func (c *Core) forgetCopy(e *file) {
-	for _, k := range e.folder.waiters[e.id] {
-		c.index.Delete(movingTable.in(k.folder, k.id))
-	}
-}
-
-// parks reports whether a queued op stays until unpark has seen it.
-func (c *Core) parks(o *op) bool {
-	return o.Op.Verb == wire.Op_DELETE && c.index.Get(movingTable.in(o.folder, o.Entry)) != nil && c.get(o.key()) != nil
-}
-
-// reviewMove follows each change to an entry, which may be either end of a move.
-func (c *Core) reviewMove(e *file) {
-	if c.noteCopy(e); e.Landed != 0 {
-		c.forgetCopy(e)
-	}
-	for _, k := range e.folder.waiters[e.id] {
-		waiter := c.get(k)
-		if c.revisit(waiter); waiter != nil && waiter.Place == nil && c.index.Get(movingTable.in(k.folder, k.id)) != nil && c.copyOf(waiter) == e.key {
-			c.rememberCopy(waiter, e.key)
-		}
-	}
-	delete(e.folder.waiters, e.id)
-	c.unpark(e)
-}
-
-// unpark lets a parked deletion go, unless the copy is leaving. It waits only for an earlier op, or two folders could wait for each other.
-func (c *Core) unpark(e *file) {
-	ops := c.queued[e.key]
-	if len(ops) == 0 || ops[len(ops)-1].State != outbox.Parked {
-		return
-	}
-	o, k := ops[len(ops)-1], c.copyOf(e)
-	fate := c.fateOf(k, e)
-	if fate == moving.Leaving && e.Alive() && (len(c.queued[k]) == 0 || c.queued[k][0].Position < o.Position) {
-		wakeOnCopy(e, k)
-		return
-	}
-	c.index.Delete(movingTable.in(e.folder, e.id))
-	c.changeOp(o, func() {
-		if o.Op.Moved = fate == moving.Arrived; fate == moving.Lost && !e.isDir() {
+func (v forMoves) Release(k tree.Key, fate moving.Fate) {
+	ops := v.c.queued[ownKey(k)]
+	o := ops[len(ops)-1]
+	v.c.changeOp(o, func() {
+		if o.Op.Moved = fate == moving.Arrived; fate == moving.Lost && o.Op.Kind != wire.Kind_DIRECTORY {
 			o.Op.Parent = noRevision
-			c.notify(c.pathOfOp(o), "it was moved to another folder, but its copy there was discarded or lost, so it has come back")
+			v.c.notify(v.c.pathOfOp(o), "it was moved to another folder, but its copy there was discarded or lost, so it has come back")
 		}
 	})
-	c.outbox.Offer(o)
+	v.c.outbox.Offer(o)
 }
 
-// eachMove visits the deletions that wait for a copy, and says whether that needs a person.
-func (c *Core) eachMove(f *folder, visit func(original, copied *file, isStuck bool) bool) {
-	prefix := movingTable.in(f)
-	for row := range c.index.From(prefix, prefix) {
-		if e := c.get(key{f, lastPart(row)}); e != nil {
-			if copied := c.awaitedCopy(e); copied != nil && !visit(e, copied, c.fateOf(copied.key, e) == moving.Stuck || copied.folder.waitsForPerson() || copied.folder.queue.Deferral.Resting()) {
-				return
-			}
-		}
+func (v forMoves) Abandon(k tree.Key) {
+	e := v.file(k)
+	e.Agreed, e.Saved, e.Unsent, e.AttributesUnsent = nil, nil, nil, false
+	v.c.supersede(e)
+	v.c.save(e)
+}
+
+// TakeBack takes the deletions of the directories above too. One whose name is needed becomes a move.
+func (v forMoves) TakeBack(shared *tree.Folder) {
+	c, f := v.c, ownFolder(shared)
+	uses, kept := map[spot]int{}, map[uint64]bool{}
+	for _, o := range f.unsent() {
+		uses[spotOf(f, o.Op.Place)]++
 	}
-}
-
-func (c *Core) hasMovesUnderWay(f *folder) (has bool) {
-	c.eachMove(f, func(_, _ *file, isStuck bool) bool {
-		has = !isStuck
-		return isStuck
-	})
-	return has
-}
-
-func (c *Core) reportMoves(s *report.Status, f *folder) {
-	count := 0
-	c.eachMove(f, func(original, copied *file, isStuck bool) bool {
-		if count++; isStuck {
-			s.AddUnsynced(c.path(original), "others keep it until its copy, %s, has been sent", c.path(copied))
+	isNeeded := func(p *wire.Place) bool { return uses[spotOf(f, p)] > 0 || c.at(f, p) != nil || c.leaver(f, p) != nil }
+	for _, o := range f.unsent() {
+		at := spotOf(f, o.Op.Place)
+		if uses[at]--; o.State != outbox.Parked && (!kept[o.Entry] || o.Op.Verb != wire.Op_DELETE) {
+			continue
 		}
-		return count < maxUnshared
-	})
+		e := c.get(o.key())
+		if kept[o.Op.Place.Directory] = true; e == nil {
+			c.outbox.Offer(o)
+			continue
+		}
+		e.Agreed = &entry.Agreed{Parent: o.Op.Parent, Place: o.Op.Place}
+		if isNeeded(o.Op.Place) {
+			e.Agreed = &entry.Agreed{Parent: o.Op.Id, Place: moving.Aside(o.Op.Place, isNeeded)}
+			c.changeOp(o, func() { o.Op.Verb, o.Op.Place, o.Op.Job, o.Op.Remade = wire.Op_MOVE, e.Agreed.Place, 0, 0 })
+			delete(c.deletions, at)
+			c.outbox.Offer(o)
+		} else {
+			c.drop(o)
+		}
+		if e.isDir() {
+			e.Saved = &entry.Stored{Attributes: e.Remote.GetAttributes()}
+		}
+		c.save(e)
+	}
+	f.queue.Compact(len(f.queue.Ops))
+	c.hashIfNext(f)
 }

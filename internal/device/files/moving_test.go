@@ -2,6 +2,7 @@ package files_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"sync"
 	"sync/atomic"
@@ -14,6 +15,7 @@ import (
 
 	"vouch/internal/device/files"
 	"vouch/internal/meta/folder"
+	"vouch/internal/testbed/known"
 	"vouch/internal/wire"
 )
 
@@ -44,8 +46,8 @@ func (m *mover) connectToBoth(inArchive wire.Permission) {
 	m.online.Store(true)
 	m.hangUp = func() { cancel(); loops.Wait() }
 	core.SetFolders([]*wire.Grant{
-		{Folder: &wire.Folder{Id: folderID, Name: "shared"}, Permission: wire.Permission_WRITE},
-		{Folder: &wire.Folder{Id: archiveID, Name: "archive"}, Permission: inArchive},
+		{Folder: &wire.Folder{Id: folderID, Name: "shared"}, Permission: wire.Permission_WRITE, Restored: s.restored},
+		{Folder: &wire.Folder{Id: archiveID, Name: "archive"}, Permission: inArchive, Restored: s.restored},
 	})
 	core.SetConnected(true)
 	require.NoError(m.t, core.LearnSnapshot(archiveID, func([]byte) (*wire.SnapshotReply, error) {
@@ -211,4 +213,149 @@ func TestADeletionStandsThoughAColleagueChangesTheCopyThatHasArrived(t *testing.
 			require.Empty(t, colleague.names("job"))
 		})
 	}
+}
+
+func TestAnOriginalStepsAsideIfItsNameIsTakenWhileItsCopyNeedsAPerson(t *testing.T) {
+	type obstacle struct {
+		name       string
+		begin, end func(*mover)
+	}
+	reconnect := func(as wire.Permission) func(*mover) {
+		return func(m *mover) { m.disconnect(); m.connectToBoth(as) }
+	}
+	for why, o := range map[string]obstacle{
+		"no room":   {"a1", func(m *mover) { m.Defer(archiveID, &wire.Deferral{Reason: wire.OverQuota}) }, func(m *mover) { m.RetryDeferred() }},
+		"read-only": {"a1", reconnect(wire.Permission_READ), reconnect(wire.Permission_WRITE)},
+		"unshared":  {".env", func(*mover) {}, func(m *mover) { require.NoError(m.t, m.Accept("archive/job/.env")) }},
+	} {
+		for _, byLink := range []bool{true, false} {
+			t.Run(fmt.Sprint(why, "/", byLink), func(t *testing.T) {
+				inBubble(t, func(t *testing.T, s *servers) {
+					m, colleague := s.moverOf(o.name)
+					if o.name == ".env" {
+						require.NoError(t, colleague.Accept("shared/job/.env"))
+						settle(colleague, m.member)
+					}
+					m.copyJob(true)
+					m.restart()
+					aside := "job/" + o.name + " (moving)"
+					if byLink {
+						aside = "job (moving)/" + o.name
+						require.NoError(t, m.trySymlink("../archive/job", "job"))
+					} else {
+						m.mkdir("job")
+						m.write("job/"+o.name, "next")
+					}
+					m.write("later", "work")
+					time.Sleep(time.Minute)
+					o.begin(m)
+					time.Sleep(time.Minute)
+					require.Subset(t, colleague.tree(), tree{aside: o.name[1:], "later": "work"})
+
+					o.end(m)
+					m.restart()
+					m.archiveIsOpen.Store(true)
+					settle(m.member, colleague)
+					own := m.tree()
+					delete(own, "job/.env")
+					require.Equal(t, own, colleague.tree())
+					require.NotContains(t, own, aside)
+					require.NoError(t, m.Audit())
+				})
+			})
+		}
+	}
+}
+
+func (m *mover) restart() {
+	m.stop()
+	m.start()
+	m.connectToBoth(wire.Permission_WRITE)
+}
+
+func TestAColleaguesWorkArrivesWhileADeletionWaitsForItsCopy(t *testing.T) {
+	for way, work := range map[string]func(*member) (name string){
+		"an edit":    func(c *member) string { c.rewrite("job/a1", "work"); return "job/a1" },
+		"a new file": func(c *member) string { c.write("job/new", "work"); return "job/new" },
+		"a move": func(c *member) string {
+			c.rename("job/a1", "kept")
+			c.wait()
+			c.write("job/a1", "work")
+			return "job/a1"
+		},
+		"a deletion": func(c *member) string { c.remove("job/a1"); c.wait(); c.write("job/a1", "work"); return "job/a1" },
+	} {
+		t.Run(way, func(t *testing.T) {
+			inBubble(t, func(t *testing.T, s *servers) {
+				m, colleague := s.moverOf("a1", "b2")
+				m.copyJob(true)
+				time.Sleep(time.Minute)
+				name := work(colleague)
+				time.Sleep(10 * time.Second)
+				require.Equal(t, "work", m.read(name))
+				require.Equal(t, "2", colleague.read("job/b2"))
+				m.archiveIsOpen.Store(true)
+				settle(m.member, colleague)
+				require.NotContains(t, requireSame(m.member, colleague), "job/b2")
+				require.Equal(t, "work", colleague.read(name))
+			})
+		})
+	}
+}
+
+func TestAFolderGoesOnAfterAColleagueEditsAMovedFileWhoseNameWasTaken(t *testing.T) {
+	inBubble(t, func(t *testing.T, s *servers) {
+		m, colleague := s.moverOf("a1", "b2")
+		m.copyJob(true)
+		require.NoError(t, m.trySymlink("../archive/job", "job"))
+		m.write("later", "work")
+		colleague.rewrite("job/a1", "edited")
+		time.Sleep(time.Minute)
+		m.archiveIsOpen.Store(true)
+		time.Sleep(time.Minute)
+		require.Subset(t, requireSame(m.member, colleague), tree{"job/a1": "edited", "later": "work"})
+	})
+}
+
+// moveAndRestore has the servers lose both halves of a move.
+func (m *mover) moveAndRestore(colleague *member) {
+	s := m.servers
+	restore := s.backUp()
+	m.archiveIsOpen.Store(true)
+	m.copyJob(true)
+	settle(m.member, colleague)
+	m.disconnect()
+	colleague.disconnect()
+	restore()
+	s.restored++
+	s.meta.Fork(s.restored)
+}
+
+func TestAMoveThatIsSentAgainAfterARestoreDoesNotTripTheBrake(t *testing.T) {
+	inBubble(t, func(t *testing.T, s *servers) {
+		s.meta.Apply(&wire.ShardCommand{Brake: &wire.BrakeRequest{Folder: folderID, Verb: wire.BrakeRequest_SET_THRESHOLD, Threshold: 2}})
+		m, colleague := s.moverOf("a1", "b2", "c3", "d4", "e5")
+		m.moveAndRestore(colleague)
+		m.connectToBoth(wire.Permission_WRITE)
+		colleague.connect()
+		time.Sleep(time.Minute)
+		require.Empty(t, colleague.tree())
+		_, err := folder.History(s.meta.View(), &wire.HistoryRequest{Folder: archiveID, Path: []byte("job/e5")})
+		require.NoError(t, err)
+	})
+}
+
+func TestADeletionThatIsSentAgainAfterARestoreWaitsForItsCopy(t *testing.T) {
+	var fault error
+	inBubble(t, func(_ *testing.T, s *servers) {
+		m, colleague := s.moverOf("a1")
+		m.moveAndRestore(colleague)
+		m.archiveIsOpen.Store(false)
+		m.connectToBoth(wire.Permission_WRITE)
+		colleague.connect()
+		if time.Sleep(time.Minute); len(colleague.tree()) == 0 {
+			fault = errors.New("it is in neither folder")
+		}
+	})
+	known.Fails(t, "it is in neither folder", fault)
 }

@@ -106,7 +106,7 @@ func (c *Core) admit(o *op) {
 		c.awaitHashes(t)
 		return
 	}
-	if c.parks(o) {
+	if o.Op.Verb == wire.Op_DELETE && c.moves().Parks(o.key().shared()) {
 		o.State = outbox.Parked
 		return
 	}

@@ -88,7 +88,9 @@ func (c *Core) reassign(ops []*op, to key) {
 	delete(c.queued, ops[0].key())
 	c.queued[to] = append(c.queued[to], ops...)
 	for _, o := range ops {
-		c.changeOp(o, func() { o.Entry = to.id })
+		if c.changeOp(o, func() { o.Entry = to.id }); o.State == outbox.Parked {
+			c.outbox.Offer(o) // It has lost a race, and only its entry would have released it.
+		}
 	}
 }
 

@@ -65,16 +65,24 @@ func (c *Core) resumeOwed(f *folder) {
 func (c *Core) keptForBytes(e *file) bool {
 	owed := c.owedFrom(e)
 	if owed != nil && owed.folder != e.folder {
-		wakeOnCopy(e, owed.key)
+		c.moves().Await(e.shared(), owed.shared())
 	} else if owed != nil {
 		c.wakeOnChange(e, owed.key)
 	}
 	return owed != nil
 }
 
+func (c *Core) awaitsCopy(e *file) bool {
+	if len(c.all) < 2 {
+		return false
+	}
+	owed := c.owedFrom(e)
+	return owed != nil && owed.folder != e.folder
+}
+
 func (c *Core) owedFrom(e *file) *file {
-	if copied := c.awaitedCopy(e); copied != nil {
-		return copied
+	if copied, waits := c.moves().Awaited(e.view()); waits && c.get(ownKey(copied)) != nil {
+		return c.get(ownKey(copied))
 	}
 	if e.Place == nil && e.Saved.GetPartial() {
 		for owed := range c.owed(e.folder, e.Saved.Body) {
@@ -98,7 +106,7 @@ func (c *Core) owedFrom(e *file) *file {
 // fetchesOwed reports whether such a download or a move is under way, and so may have a deletion to follow.
 func (c *Core) fetchesOwed() bool {
 	for _, f := range c.all {
-		if c.hasMovesUnderWay(f) {
+		if c.moves().AreUnderWay(f.shared()) {
 			return true
 		}
 		for e := range c.owed(f) {

@@ -98,7 +98,7 @@ func (c *Core) editsPrivately(n *node, p Process) bool {
 // One that sounds private counts wherever it was read, since whoever copies a project is not thinking of each thing in it.
 func (c *Core) rewritesPrivate(program *seen.Program, e *file) bool {
 	name := string(e.Place.Name)
-	if c.sources.HasOpened(program, name) && e.Kind == wire.Kind_FILE && !isRulesFile(e.Place) && sharing.SoundsPrivate(string(c.parent(e).GetPlace().GetName()), name) {
+	if c.sources.HasOpened(program, name) && c.soundsPrivate(e) {
 		return true
 	}
 	for _, name := range []string{name, cmp.Or(sharing.Original(name), sharing.Stem(name))} {
@@ -278,7 +278,7 @@ func (c *Core) noteUnlink(p Process, e *file) {
 // noteLeaver runs as a program takes an entry's name away.
 func (c *Core) noteLeaver(p Process, e *file) {
 	c.noteVacating(e)
-	c.forgetCopy(e)
+	c.moves().ForgetCopy(e.shared())
 	if e.StillNeeded, e.UnsyncedIn = false, nil; e.Agreed != nil {
 		c.leftBy.Add(e.key, c.seen.Program(p))
 	}

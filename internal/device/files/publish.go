@@ -24,7 +24,7 @@ func (c *Core) publish(e *file, force bool) {
 			e.folder.queue.Bar(e.Turn)
 		}
 	}
-	c.reviewMove(e)
+	c.moves().Changed(e.view())
 }
 
 func (e *file) onlySetsAttributes() bool {

@@ -228,7 +228,7 @@ const maxUnshared = 50
 func (c *Core) reportUnshared(s *report.Status, f *folder) {
 	c.reportOwed(s, f)
 	c.reportLate(s, f)
-	c.reportMoves(s, f)
+	c.moves().Report(s, f.shared(), maxUnshared)
 	var tops []*file
 	count, prefix := 0, unsharedTable.in(f)
 	for k, value := range c.index.From(prefix, prefix) {

@@ -15,6 +15,7 @@ func (c *Core) upkeepLoop() {
 		c.locked(func() {
 			c.hearDamage()
 			c.endLingering()
+			c.moves().Review()
 			if len(c.wanted) == 0 {
 				for _, donor := range c.donors {
 					donor.Close()

@@ -1,13 +1,13 @@
 // Package moving decides when the deletion that ends a move to another folder may leave. Such a move is a copy
 // and a deletion, and folders keep no order between them.
-//
-// It sees values only: no disk, clock or network.
 package moving
 
 import (
 	"encoding/binary"
+	"fmt"
 	"time"
 
+	"vouch/internal/device/plan"
 	"vouch/internal/wire"
 )
 
@@ -32,7 +32,7 @@ func (f Fate) Waits() bool { return f == Leaving || f == Stuck }
 
 // Copy is what is known of one.
 type Copy struct {
-	Queued   bool // Its save has an op, or a turn.
+	Queued   bool // Its save has an op or a turn, or is about to.
 	Unsent   bool // It has bytes that no op carries.
 	RuledOut bool // An ignore rule matches it.
 	Landed   bool // The servers have it, or a later save of this device.
@@ -51,6 +51,15 @@ func Judge(c Copy) Fate {
 		return Arrived
 	}
 	return Lost
+}
+
+// Aside returns where an original waits, if its own place is needed.
+func Aside(place *wire.Place, isNeeded func(*wire.Place) bool) *wire.Place {
+	for note, next := "moving", 2; ; note, next = fmt.Sprint("moving ", next), next+1 {
+		if aside := (&wire.Place{Directory: place.Directory, Name: []byte(plan.Suffixed(string(place.Name), note))}); !isNeeded(aside) {
+			return aside
+		}
+	}
 }
 
 // Sum stands for content that is not empty.

@@ -1,0 +1,323 @@
+package moving
+
+import (
+	"bytes"
+	"encoding/binary"
+	"iter"
+	"time"
+
+	"vouch/internal/device/entry"
+	"vouch/internal/device/index"
+	"vouch/internal/device/report"
+	"vouch/internal/device/tree"
+	"vouch/internal/wire"
+)
+
+// Ops describes an entry's queued ops.
+type Ops struct {
+	First, Last uint64 // Positions, or zero if it has none.
+	Saves       bool
+	IsParked    bool // The last is a deletion, and is.
+}
+
+// Core is what Moves asks of the file system, which is locked.
+type Core interface {
+	tree.Reader
+	State(*tree.Folder) *Folder
+	// Original returns the entry whose rename to this one's place has failed, if any.
+	Original(copied tree.Key) tree.File
+	Ops(tree.Key) Ops
+	IsRuledOut(tree.Key) bool
+	// IsBeingJudged reports a draft that is closed, and not held.
+	IsBeingJudged(tree.Key) bool
+	HasOps(*tree.Folder) bool
+	HasParked(*tree.Folder) bool
+	// IsStopped reports that the servers refuse a folder's changes for now.
+	IsStopped(*tree.Folder) bool
+	Revisit(tree.Key)
+	// Release sends a parked deletion.
+	Release(tree.Key, Fate)
+	// TakeBack has a folder's parked deletions wait outside its queue again.
+	TakeBack(*tree.Folder)
+	// Abandon forgets a deletion that has no op, so that the entry comes back.
+	Abandon(tree.Key)
+	// WantReview asks for Review soon.
+	WantReview()
+}
+
+// Folder is what one remembers. The zero value is empty.
+type Folder struct {
+	saves     Saves
+	waiters   map[uint64][]tree.Key // The deletions that wait for each copy here.
+	parked    []tree.Key            // Those of them that may hold up their own folders.
+	isBlocked bool                  // One of its own is parked, and would stay so.
+}
+
+// Moves follows each move from its copy to its deletion. Its methods need the core locked.
+//
+// A deletion waits outside its folder's queue, so that the folder goes on. Once its name is needed it is
+// queued and parked, but only while the copy is leaving. Otherwise the original steps aside to another name.
+type Moves struct {
+	Core   Core
+	Index  *index.Index
+	Table  tree.Table // folder, original → record
+	Device string
+	Now    func() time.Time
+}
+
+// record is stored big-endian.
+type record struct {
+	Folder, Copy uint64 // The copy's id is zero once that has arrived.
+	ByRename     bool   // A failed rename named the original, and not just its content.
+}
+
+func isDir(e tree.File) bool { return e.Kind == wire.Kind_DIRECTORY }
+
+func (m Moves) recorded(original tree.Key) (r record, found bool) {
+	value := m.Index.Get(m.Table.In(original.Folder, original.ID))
+	if value == nil {
+		return record{}, false
+	}
+	return decode(value)
+}
+
+func decode(value []byte) (r record, sound bool) {
+	_, err := binary.Decode(value, binary.BigEndian, &r)
+	return r, err == nil
+}
+
+func (m Moves) remember(original tree.File, r record) {
+	if m.fateOf(r, original) == Arrived {
+		r.Copy = 0
+	}
+	value, _ := binary.Append(nil, binary.BigEndian, r) // Cannot fail: its size is fixed.
+	m.Index.Put(m.Table.In(original.Folder, original.ID), value)
+}
+
+func (m Moves) forget(original tree.Key) { m.Index.Delete(m.Table.In(original.Folder, original.ID)) }
+
+func (m Moves) keyOf(r record) tree.Key { return tree.FolderWithID(m.Core, r.Folder).Key(r.Copy) }
+
+// find takes an entry that has lost its name. The record is zero if it has no copy.
+func (m Moves) find(e tree.File) record {
+	folders := m.Core.Folders()
+	if len(folders) < 2 {
+		return record{}
+	} else if r, found := m.recorded(e.Key); found {
+		return r
+	}
+	marks := []uint64{e.ID}
+	if content := e.Saved.GetContent(); content.SizeVT() > 0 {
+		marks = append(marks, Sum(content))
+	}
+	for _, mark := range marks {
+		for _, f := range folders {
+			r := record{f.Id, m.Core.State(f).saves.Find(mark), mark == e.ID}
+			if f != e.Folder && r.Copy != 0 && m.Core.Get(f.Key(r.Copy)).Exists() && m.fateOf(r, e) != Lost {
+				m.remember(e, r)
+				return r
+			}
+		}
+	}
+	return record{}
+}
+
+func (m Moves) fateOf(r record, original tree.File) Fate {
+	k := m.keyOf(r)
+	if k.Folder == nil {
+		return Unwanted
+	} else if k.ID == 0 {
+		return Arrived
+	}
+	facts := Copy{Queued: m.Core.Ops(k).Saves}
+	if e := m.Core.Get(k); e.Exists() {
+		if e.Alive() && !isDir(e) && original.Saved != nil && entry.SameContent(e.Remote.Content, original.Saved.Content) {
+			return Arrived
+		}
+		facts.Unsent, facts.RuledOut = e.Unsent != nil || e.Draft != nil, m.Core.IsRuledOut(k)
+		facts.Queued = facts.Queued || e.Unsent != nil && e.Turn != 0 || !facts.RuledOut && m.Core.IsBeingJudged(k)
+		facts.Landed = e.Alive() && (isDir(e) || e.Remote.Device == m.Device)
+	}
+	return Judge(facts)
+}
+
+func (m Moves) needsPerson(r record, original tree.File) bool {
+	return m.fateOf(r, original) == Stuck || m.Core.IsStopped(m.keyOf(r).Folder)
+}
+
+// Awaited returns the copy for which an entry's deletion waits.
+func (m Moves) Awaited(e tree.File) (copied tree.Key, waits bool) {
+	r := m.find(e)
+	return m.keyOf(r), m.fateOf(r, e).Waits()
+}
+
+// Await has an entry revisited at the next change to a copy.
+func (m Moves) Await(waiter, copied tree.Key) {
+	f := m.Core.State(copied.Folder)
+	if f.waiters == nil {
+		f.waiters = map[uint64][]tree.Key{}
+	}
+	if waiters := f.waiters[copied.ID]; len(waiters) == 0 || waiters[len(waiters)-1] != waiter {
+		f.waiters[copied.ID] = append(waiters, waiter)
+	}
+}
+
+// KeepsHistoryApart runs as something takes the name that an entry has left. If it reports false, that continues the entry.
+func (m Moves) KeepsHistoryApart(e tree.File) bool {
+	r, found := m.recorded(e.Key)
+	keeps := r.ByRename && !isDir(e) && m.fateOf(r, e).Waits()
+	if found && !keeps {
+		m.forget(e.Key)
+	}
+	return keeps
+}
+
+// ForgetCopy runs when an entry may be about to go though it is not lost: a program moves or removes it, or it merges.
+func (m Moves) ForgetCopy(copied tree.Key) {
+	for _, k := range m.Core.State(copied.Folder).waiters[copied.ID] {
+		m.forget(k)
+	}
+}
+
+// Parks reports whether an entry's deletion stays in its queue until Core.Release or Core.TakeBack.
+func (m Moves) Parks(k tree.Key) bool {
+	_, found := m.recorded(k)
+	return found && m.Core.Get(k).Entry != nil
+}
+
+// Changed follows each change to an entry, which may be either end of a move.
+func (m Moves) Changed(e tree.File) {
+	if len(m.Core.Folders()) < 2 {
+		return
+	}
+	ops := m.Core.Ops(e.Key)
+	if e.Place != nil && (e.Unsent != nil || e.Draft != nil || ops.First != 0) {
+		m.noteSave(e)
+	}
+	if e.Landed != 0 {
+		m.ForgetCopy(e.Key)
+	}
+	m.wake(e.Key)
+	switch {
+	case ops.IsParked:
+		m.unpark(e, ops.Last)
+	case ops.First == 0 && isOvertaken(e) && m.Parks(e.Key):
+		m.forget(e.Key)
+		m.Core.Abandon(e.Key)
+	}
+}
+
+// isOvertaken reports a deletion that the servers would drop. It must not keep a colleague's work from showing.
+func isOvertaken(e tree.File) bool {
+	if e.Place != nil || e.Agreed == nil || e.Remote == nil || isDir(e) {
+		return false
+	}
+	return e.Remote.Deleted || !bytes.Equal(e.Remote.Id, e.Agreed.Parent) &&
+		(!e.Remote.Place.EqualVT(e.Agreed.Place) || e.Remote.WroteContent() && !entry.SameContent(e.Remote.Content, e.Saved.GetContent()))
+}
+
+// KeepDirectory runs when a colleague's file needs one whose deletion waits for a copy.
+func (m Moves) KeepDirectory(k tree.Key) {
+	if m.Core.Ops(k).First == 0 {
+		m.forget(k)
+		m.Core.Abandon(k)
+	}
+}
+
+func (m Moves) noteSave(e tree.File) {
+	f := m.Core.State(e.Folder)
+	if !m.Core.HasOps(e.Folder) {
+		f.saves.Age(m.Now())
+	}
+	if original := m.Core.Original(e.Key); original.Entry != nil {
+		f.saves.Note(original.ID, e.ID)
+	} else if content := e.Saved.GetContent(); content.SizeVT() > 0 {
+		f.saves.Note(Sum(content), e.ID)
+	}
+}
+
+func (m Moves) wake(copied tree.Key) {
+	f := m.Core.State(copied.Folder)
+	for _, k := range f.waiters[copied.ID] {
+		m.Core.Revisit(k)
+		if r, found := m.recorded(k); found && m.keyOf(r) == copied {
+			if waiter := m.Core.Get(k); waiter.Entry != nil && waiter.Place == nil {
+				m.remember(waiter, r)
+			}
+		}
+	}
+	if delete(f.waiters, copied.ID); len(f.waiters) == 0 {
+		f.waiters, f.parked = nil, nil
+	}
+}
+
+func (m Moves) unpark(e tree.File, position uint64) {
+	r := m.find(e)
+	fate, copied := m.fateOf(r, e), m.keyOf(r)
+	if !fate.Waits() || !e.Alive() {
+		m.forget(e.Key)
+		m.Core.Release(e.Key, fate)
+		return
+	}
+	m.Await(e.Key, copied)
+	// Two folders must not wait for each other.
+	if m.needsPerson(r, e) || m.Core.Ops(copied).First > position && m.Core.HasParked(copied.Folder) {
+		m.Core.State(e.Folder).isBlocked = true
+		m.Core.WantReview()
+	} else {
+		f := m.Core.State(copied.Folder)
+		f.parked = append(f.parked, e.Key)
+	}
+}
+
+// Review runs between programs' calls: soon after Core.WantReview, and after a folder is stopped.
+func (m Moves) Review() {
+	for _, folder := range m.Core.Folders() {
+		f := m.Core.State(folder)
+		if len(f.parked) > 0 && m.Core.IsStopped(folder) {
+			for _, k := range f.parked {
+				m.Core.Revisit(k)
+			}
+			f.parked = nil
+		}
+		if f.isBlocked {
+			f.isBlocked = false
+			m.Core.TakeBack(folder)
+		}
+	}
+}
+
+// waiting yields the deletions that wait for a copy.
+func (m Moves) waiting(f *tree.Folder) iter.Seq2[tree.File, record] {
+	return func(yield func(tree.File, record) bool) {
+		prefix := m.Table.In(f)
+		for row, value := range m.Index.From(prefix, prefix) {
+			e := m.Core.Get(f.Key(tree.LastPart(row)))
+			if r, _ := decode(value); e.Entry != nil && m.fateOf(r, e).Waits() && m.Core.Get(m.keyOf(r)).Entry != nil && !yield(e, r) {
+				return
+			}
+		}
+	}
+}
+
+// AreUnderWay reports a deletion in a folder that will leave by itself.
+func (m Moves) AreUnderWay(f *tree.Folder) bool {
+	for e, r := range m.waiting(f) {
+		if !m.needsPerson(r, e) {
+			return true
+		}
+	}
+	return false
+}
+
+// Report names up to most of those that will not.
+func (m Moves) Report(s *report.Status, f *tree.Folder, most int) {
+	for e, r := range m.waiting(f) {
+		if m.needsPerson(r, e) {
+			s.AddUnsynced(m.Core.Path(e), "others keep it until its copy, %s, has been sent", m.Core.Path(m.Core.Get(m.keyOf(r))))
+		}
+		if most--; most == 0 {
+			return
+		}
+	}
+}
