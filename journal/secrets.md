@@ -12,12 +12,14 @@
 | Let `!.env` publish them | Rules are anyone's, so a colleague's `!*` would send this person's secret |
 
 A likely secret counts as a file whose rule is missing. That state already had all that was needed: it is listed, accepted, followed through backups and links, and survives a lost index.
-So the change is one clause where rules are matched, and it deletes the special case for a client that stops in mid-copy, with its three callers.
-The wide list remains for one use, a copy of an ignored file under the same name.
+So the change is one clause where rules are matched.
+The wide list remains where there is more evidence: a copy of an ignored file under the same name, and a client that stops in mid-copy.
 
 `vouch accept DIR` is also how held files are published, so it skips likely secrets. Otherwise the advice for one problem would cause the other.
 
-**What it gives up.** `key` or `keys/server`, unpacked just as the client stops, used to stay. It now leaves, and is named once its rule comes.
+**Two wrong guesses.** The case of the stopped client was first deleted as needless. That let `key` and `keys/server` leave, which the last release kept, so it is back.
+And the list knew editors' backups but not file managers' copies: `.env copy` and `.env (1)` left. So did, at the next `accept` of its directory, a `.env` that a colleague's had pushed to a conflict name.
+Such marks are now taken off a name before it is judged.
 
 ## A rule that comes late
 

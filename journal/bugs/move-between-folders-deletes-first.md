@@ -16,6 +16,15 @@ A deletion that finds one stores that in the index, in its own transaction, and 
 
 **A wrong first try.** A copy that had arrived, and that a colleague then edited, looked lost, so the original could not be deleted for an hour. Arrival is now recorded once.
 
+**A second look** found four more faults, all where the copy is slow or stuck.
+
+| Fault | Fix |
+|---|---|
+| Once the name was needed, an unshared copy let the deletion go, and one over quota stopped the source | The queued deletion is taken back, and becomes a move to `NAME (moving)`. Always stepping aside would be simpler, but would break colleagues' paths for the whole of a healthy upload |
+| After a restart, a new file at the name replaced the original | The index keeps that a rename named it |
+| The mover saw no colleague's edit of the original, nor a new file in its directory | A deletion that the servers would drop is abandoned |
+| Such an edit cut a parked deletion from its entry, which stopped the folder until a restart | It is released then |
+
 **Result.** 12 of 12 files. With `mv`, `shutil.move`, `rsync` and `cp; rm`, 600 of a colleague's files each moved with none braked.
 
 **Cost.** A device with several folders keeps 16 bytes and a map's overhead for each save of the last hour or two. A marker can show before such a deletion does.
