@@ -250,19 +250,24 @@ func TestAReaderInWALModeKeepsItsRevision(t *testing.T) {
 	sh(t, b, `sqlite3 db "insert into t values('theirs', 0)"`)
 	bed.Sync()
 	require.Contains(t, a.Run("wait").Stderr, "shared/db: a newer revision is waiting")
-	require.Equal(t, "ok", sql(t, a, "rows db"))
+	require.Equal(t, "ok theirs", sql(t, a, "rows db"))
+	require.Equal(t, "500\nok", reader.do("pragma shrink_memory; select count(*) from t; pragma integrity_check;"))
 	reader.quit(".quit")
 	bed.Sync()
 	require.Equal(t, "ok theirs", sql(t, a, "rows db"))
 	require.Empty(t, a.Status().Problems)
 }
 
-func TestReadingLMDBChangesNothing(t *testing.T) {
-	need(t, "/usr/bin/python3")
-	bed, a, b := pair(t)
+func needLMDB(t *testing.T) {
 	if shell(t, "/", "/usr/bin/python3 -c 'import lmdb'").Run() != nil && os.Getenv("CI") == "" {
 		t.Skip("python3-lmdb is not installed")
 	}
+}
+
+func TestReadingLMDBChangesNothing(t *testing.T) {
+	need(t, "/usr/bin/python3")
+	bed, a, b := pair(t)
+	needLMDB(t)
 	const add = `/usr/bin/python3 -c '
 import lmdb
 for turn in range(%d):

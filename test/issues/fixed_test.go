@@ -10,4 +10,5 @@ var fixed = []string{
 	"purge-after-a-recover-that-lost-nothing-is-undone",
 	"two-disks-rolled-back-are-noticed",
 	"cold-backup-is-served",
+	"marker-shows-before-a-database-being-read",
 }

@@ -1,4 +1,4 @@
-// Package issues shows the README's known issues, and some fixed ones, on the real programs. Each script starts a cluster of its
+// Package issues checks issues that were once known, on the real programs. Each script starts a cluster of its
 // own, prints its verdict last, and exits 0 only if Vouch is right. CONTROL=1 leaves its trigger out.
 package issues
 
@@ -20,12 +20,6 @@ import (
 
 func TestMain(m *testing.M) { testbed.Main(m) }
 
-// issue is a script, and words that its verdict has while the bug is open.
-type issue struct {
-	script, reason string
-	mark           func(testing.TB, string, error)
-}
-
 func TestScriptsFindOnlyTheKnownIssues(t *testing.T) {
 	if os.Geteuid() != 0 {
 		t.Skip("the scripts mount disks and make network namespaces, which needs root")
@@ -34,12 +28,6 @@ func TestScriptsFindOnlyTheKnownIssues(t *testing.T) {
 		t.Run(script, func(t *testing.T) {
 			t.Parallel()
 			require.NoError(t, run(t, script))
-		})
-	}
-	for _, issue := range open {
-		t.Run(issue.script, func(t *testing.T) {
-			t.Parallel()
-			issue.mark(t, issue.reason, run(t, issue.script))
 		})
 	}
 }

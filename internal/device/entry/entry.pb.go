@@ -205,13 +205,14 @@ type Entry struct {
 	Landed           uint64                 `protobuf:"fixed64,16,opt,name=landed,proto3" json:"landed,omitempty"` // The file that its first op turned out to be.
 	Refused          string                 `protobuf:"bytes,17,opt,name=refused,proto3" json:"refused,omitempty"` // Why the servers would not create it.
 	Keep             Keep                   `protobuf:"varint,18,opt,name=keep,proto3,enum=vouch.entry.Keep" json:"keep,omitempty"`
-	OldJournal       uint32                 `protobuf:"varint,19,opt,name=old_journal,json=oldJournal,proto3" json:"old_journal,omitempty"` // Only until the first start after the third release, which wrote 2 on a hot journal.
-	JournalOf        uint64                 `protobuf:"fixed64,50,opt,name=journal_of,json=journalOf,proto3" json:"journal_of,omitempty"`   // On a journal that SQLite began here: its database's inode.
-	OnlyCopy         bool                   `protobuf:"varint,21,opt,name=only_copy,json=onlyCopy,proto3" json:"only_copy,omitempty"`       // Set by earlier releases only: the servers may have lost the saved content.
-	Intended         *wire.Place            `protobuf:"bytes,22,opt,name=intended,proto3" json:"intended,omitempty"`                        // Until its first op: the name that its writer opened, which a revision has taken.
-	ChangedNs        int64                  `protobuf:"fixed64,40,opt,name=changed_ns,json=changedNs,proto3" json:"changed_ns,omitempty"`   // When anything about its inode last changed here: its ctime.
-	Lineage          uint64                 `protobuf:"fixed64,42,opt,name=lineage,proto3" json:"lineage,omitempty"`                        // What locks know it by, if not its inode: that of an earlier revision, which was open when it was replaced.
-	Height           uint32                 `protobuf:"varint,41,opt,name=height,proto3" json:"height,omitempty"`                           // A directory and all in it span at most this many levels. Zero if not known.
+	OldJournal       uint32                 `protobuf:"varint,19,opt,name=old_journal,json=oldJournal,proto3" json:"old_journal,omitempty"`       // Only until the first start after the third release, which wrote 2 on a hot journal.
+	JournalOf        uint64                 `protobuf:"fixed64,50,opt,name=journal_of,json=journalOf,proto3" json:"journal_of,omitempty"`         // On a journal that SQLite began here: its database's inode.
+	OnlyCopy         bool                   `protobuf:"varint,21,opt,name=only_copy,json=onlyCopy,proto3" json:"only_copy,omitempty"`             // Set by earlier releases only: the servers may have lost the saved content.
+	Intended         *wire.Place            `protobuf:"bytes,22,opt,name=intended,proto3" json:"intended,omitempty"`                              // Until its first op: the name that its writer opened, which a revision has taken.
+	KeptRevision     []byte                 `protobuf:"bytes,170,opt,name=kept_revision,json=keptRevision,proto3" json:"kept_revision,omitempty"` // Until its first op: the revision of a database that it holds for the programs which have that open.
+	ChangedNs        int64                  `protobuf:"fixed64,40,opt,name=changed_ns,json=changedNs,proto3" json:"changed_ns,omitempty"`         // When anything about its inode last changed here: its ctime.
+	Lineage          uint64                 `protobuf:"fixed64,42,opt,name=lineage,proto3" json:"lineage,omitempty"`                              // What locks know it by, if not its inode: that of an earlier revision, which was open when it was replaced.
+	Height           uint32                 `protobuf:"varint,41,opt,name=height,proto3" json:"height,omitempty"`                                 // A directory and all in it span at most this many levels. Zero if not known.
 	Sharing          Sharing                `protobuf:"varint,45,opt,name=sharing,proto3,enum=vouch.entry.Sharing" json:"sharing,omitempty"`
 	Turn             uint64                 `protobuf:"varint,70,opt,name=turn,proto3" json:"turn,omitempty"`                                                   // While a change waits to become an op: the position that it keeps in the queue.
 	OpenedNs         int64                  `protobuf:"fixed64,71,opt,name=opened_ns,json=openedNs,proto3" json:"opened_ns,omitempty"`                          // While saved is coming: arrived_ns of the newest revision opened here, if that is newer than the last whole one.
@@ -404,6 +405,13 @@ func (x *Entry) GetOnlyCopy() bool {
 func (x *Entry) GetIntended() *wire.Place {
 	if x != nil {
 		return x.Intended
+	}
+	return nil
+}
+
+func (x *Entry) GetKeptRevision() []byte {
+	if x != nil {
+		return x.KeptRevision
 	}
 	return nil
 }
@@ -1273,7 +1281,7 @@ var File_entry_proto protoreflect.FileDescriptor
 
 const file_entry_proto_rawDesc = "" +
 	"\n" +
-	"\ventry.proto\x12\vvouch.entry\x1a\vmodel.proto\"\x90\t\n" +
+	"\ventry.proto\x12\vvouch.entry\x1a\vmodel.proto\"\xb6\t\n" +
 	"\x05Entry\x12\x1f\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\v.vouch.KindR\x04kind\x12\"\n" +
 	"\x05place\x18\x02 \x01(\v2\f.vouch.PlaceR\x05place\x12)\n" +
@@ -1301,7 +1309,8 @@ const file_entry_proto_rawDesc = "" +
 	"\n" +
 	"journal_of\x182 \x01(\x06R\tjournalOf\x12\x1b\n" +
 	"\tonly_copy\x18\x15 \x01(\bR\bonlyCopy\x12(\n" +
-	"\bintended\x18\x16 \x01(\v2\f.vouch.PlaceR\bintended\x12\x1d\n" +
+	"\bintended\x18\x16 \x01(\v2\f.vouch.PlaceR\bintended\x12$\n" +
+	"\rkept_revision\x18\xaa\x01 \x01(\fR\fkeptRevision\x12\x1d\n" +
 	"\n" +
 	"changed_ns\x18( \x01(\x10R\tchangedNs\x12\x18\n" +
 	"\alineage\x18* \x01(\x06R\alineage\x12\x16\n" +

@@ -85,6 +85,11 @@ func (m *Entry) CloneVT() *Entry {
 			r.Intended = proto.Clone(rhs).(*model.Place)
 		}
 	}
+	if rhs := m.KeptRevision; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.KeptRevision = tmpBytes
+	}
 	if rhs := m.UnsyncedIn; rhs != nil {
 		tmpVal := *rhs
 		r.UnsyncedIn = &tmpVal
@@ -545,6 +550,9 @@ func (this *Entry) EqualVT(that *Entry) bool {
 	if this.RemovedBy != that.RemovedBy {
 		return false
 	}
+	if string(this.KeptRevision) != string(that.KeptRevision) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -965,6 +973,15 @@ func (m *Entry) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.KeptRevision) > 0 {
+		i -= len(m.KeptRevision)
+		copy(dAtA[i:], m.KeptRevision)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.KeptRevision)))
+		i--
+		dAtA[i] = 0xa
+		i--
+		dAtA[i] = 0xd2
 	}
 	if m.RemovedBy != 0 {
 		i -= 8
@@ -2436,6 +2453,10 @@ func (m *Entry) SizeVT() (n int) {
 	if m.RemovedBy != 0 {
 		n += 10
 	}
+	l = len(m.KeptRevision)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3580,6 +3601,40 @@ func (m *Entry) UnmarshalVT(dAtA []byte) error {
 			}
 			m.RemovedBy = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 170:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KeptRevision", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.KeptRevision = append(m.KeptRevision[:0], dAtA[iNdEx:postIndex]...)
+			if m.KeptRevision == nil {
+				m.KeptRevision = []byte{}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -58,15 +58,20 @@ type openFile struct {
 
 // tryOpen looks the name up once more after ESTALE, as the kernel does.
 func (m *member) tryOpen(name string, flags int) (*openFile, error) {
-	f, err := m.openOnce(name, flags)
+	p := m.pid()
+	f, err := m.openOnce(p, name, flags)
 	if errors.Is(err, syscall.ESTALE) {
-		return m.openOnce(name, flags)
+		_ = m.in(name, func(directory files.Node, base string) error {
+			attr, _, err := m.LookupFor(p, directory, base, false)
+			return m.forgetting(attr, err)
+		})
+		return m.openOnce(p, name, flags)
 	}
 	return f, err
 }
 
-func (m *member) openOnce(name string, flags int) (*openFile, error) {
-	f := &openFile{m: m, process: m.pid()}
+func (m *member) openOnce(p files.Process, name string, flags int) (*openFile, error) {
+	f := &openFile{m: m, process: p}
 	var attr files.Attr
 	var err error
 	if flags&os.O_CREATE != 0 {

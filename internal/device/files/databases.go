@@ -119,6 +119,9 @@ func (c *Core) wouldMoveDatabase(e *file) bool {
 
 // opensLockTable reports whether a program has a database open as LMDB does.
 func (c *Core) opensLockTable(p Process, e *file) bool {
+	if k := c.keptAt(e.folder, e.Place); k.isHeldBy(p) {
+		return k.table != nil
+	}
 	return slices.ContainsFunc(c.beside(e.folder, e.Place, database.LockTables), func(table *file) bool {
 		n := c.byEntry[table.key]
 		return n != nil && slices.ContainsFunc(n.handles, func(h *handle) bool { return h.opener == p }) && ask(c, e.folder, table.Place, database.Directory.IsLockTable)
@@ -151,6 +154,9 @@ func (c *Core) reviewDatabase(e *file) bool {
 	if e.Kind != wire.Kind_FILE || e.Place == nil {
 		return true
 	}
+	if !c.reviewKept(e) {
+		return false
+	}
 	if e.Agreed != nil && (e.Unsent != nil || e.Vacated()) && c.isCompanion(e) {
 		c.detach(e)
 		return false
@@ -170,7 +176,7 @@ func (c *Core) reviewDatabase(e *file) bool {
 
 // wakeDatabase has a database that waits for its programs see whether they have gone.
 func (c *Core) wakeDatabase(n *node) {
-	if len(c.incoming) == 0 {
+	if c.releaseKept(n); len(c.incoming) == 0 {
 		return
 	}
 	for _, e := range c.entriesOf(n) {
@@ -201,7 +207,7 @@ func (c *Core) watchJournal(e *file, old *entry.Entry) {
 	} else {
 		delete(c.journals, e.key)
 	}
-	if f, place := e.folder, old.Place; len(c.incoming) > 0 && !place.EqualVT(e.Place) && c.ownerAt(f, place) != nil {
+	if f, place := e.folder, old.Place; !place.EqualVT(e.Place) && c.ownerAt(f, place) != nil && (len(c.incoming) > 0 || c.ownerAt(f, place).isOnlyKeptOpen()) {
 		c.afterwards(func() { c.locked(func() { c.revisit(c.ownerAt(f, place)) }) })
 	}
 }

@@ -24,6 +24,8 @@ type folder struct {
 	// vacated holds the names that files have left, by directory, until an op says so.
 	vacated map[uint64]map[string]uint64
 
+	kept []*keptDatabase // Those that have holders.
+
 	ruleFiles
 	moves
 	locks *locks.Table // To read. The core's locks.Guard changes it.

@@ -118,6 +118,8 @@ func (c *Core) take(e *file, step plan.Step) bool {
 		c.noteLink(e, c.seen.LinkCame)
 	case plan.Replace:
 		return c.replace(e)
+	case plan.AwaitWriter:
+		return c.stepAside(e)
 	case plan.GoBack:
 		c.goBack(e)
 	case plan.Agree:

@@ -18,12 +18,13 @@ type handle struct {
 	lineage Lineage
 	opener  Process
 	flags   int
-	wrote   bool    // It changed the node's current draft.
-	closed  bool    // A descriptor of it was closed since.
-	flushed bool    // One was closed at any time, so its release may be on its way.
-	use     *use    // Nil if it cannot write.
-	failed  string  // Why a write through it never reached a draft.
-	parted  *orphan // The name that sync has taken from its inode, which had others.
+	wrote   bool          // It changed the node's current draft.
+	closed  bool          // A descriptor of it was closed since.
+	flushed bool          // One was closed at any time, so its release may be on its way.
+	use     *use          // Nil if it cannot write.
+	failed  string        // Why a write through it never reached a draft.
+	parted  *orphan       // The name that sync has taken from its inode, which had others.
+	kept    *keptDatabase // Set if its program knows that by its old name.
 
 	synchronous bool // Each write through it is synced.
 
@@ -51,6 +52,7 @@ func (c *Core) Create(p Process, directory Node, name string, flags int, mode fs
 func (c *Core) create(p Process, directory Node, name string, flags int, mode fs.FileMode) (Attr, Handle, error) {
 	c.mu.Lock()
 	defer c.unlock()
+	name, _ = c.meantBy(p, directory, name)
 	parent, place, err := c.target(directory, name)
 	if err != nil {
 		return Attr{}, 0, err
@@ -114,7 +116,7 @@ func (c *Core) open(p Process, n *node, flags int) (Handle, error) {
 		return 0, syscall.EISDIR
 	case n.kind == wire.Kind_SYMLINK:
 		return 0, syscall.ELOOP
-	case c.isReplacedDatabase(n, flags), c.isRefresh(n) && !c.seen.Program(p).OnlyLooks():
+	case c.isReplacedDatabase(n, flags), n.kept.turnsAway(p, flags), c.isRefresh(n) && !c.seen.Program(p).OnlyLooks():
 		return 0, syscall.ESTALE // The kernel looks the name up again.
 	case c.hidesLostPush(p, n):
 		return 0, syscall.EACCES
@@ -155,6 +157,9 @@ func (c *Core) openBytes(n *node) (err error) {
 
 func (c *Core) addHandle(p Process, n *node, flags int) (Handle, *handle) {
 	h := &handle{node: n, lineage: n.lineage, opener: p, flags: flags}
+	if n.kept.isHeldBy(p) {
+		h.kept = n.kept
+	}
 	c.beginUse(h)
 	c.lastHandle++
 	c.handles[c.lastHandle] = h

@@ -59,6 +59,7 @@ func (c *Core) reportDrafts(s *report.Status) {
 			s.AddHeld(c.path(e), "%s", n.work.Advice(c.journalOf(n, database.Directory.Journal)))
 		}
 	}
+	c.reportKept(s)
 	for _, e := range c.heldDatabases() {
 		if !c.staysHere(e) {
 			s.AddHeld(c.path(e), "%s", held.DatabaseAdvice(ask(c, e.folder, e.Place, database.Directory.Journal)))

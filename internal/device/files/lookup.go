@@ -23,7 +23,14 @@ func (c *Core) LookupAgain(directory Node, name string) (Attr, error) {
 func (c *Core) LookupFor(p Process, directory Node, name string, again bool) (attr Attr, isWatched bool, err error) {
 	c.mu.Lock()
 	defer c.unlock()
-	attr, err = c.lookupLocked(directory, name, again)
+	name, kept := c.meantBy(p, directory, name)
+	if kept != nil {
+		kept.kept.noteLookup(p, false)
+		return c.countLookup(kept), true, nil
+	}
+	if attr, err = c.lookupLocked(directory, name, again); attr.PerProgram && c.byNumber[attr.Node].kept != nil {
+		c.byNumber[attr.Node].kept.noteLookup(p, true)
+	}
 	parent, _ := c.directory(directory)
 	if parent == nil {
 		return attr, false, err

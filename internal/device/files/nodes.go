@@ -28,7 +28,8 @@ type node struct {
 
 	version *content.Version // Its saved bytes, open for as long as it has handles.
 	work    *work
-	orphan  *orphan // Set once it has no name.
+	orphan  *orphan       // Set once it has no name.
+	kept    *keptDatabase // Set once it has stepped aside.
 
 	formerPaths []formerPath
 
@@ -311,6 +312,7 @@ func (c *Core) attrOf(n *node) Attr {
 		attr = describeEntry(c.entryOf(n))
 	}
 	attr.Node, attr.Inode, attr.Links = n.id, n.inode, uint32(len(n.names))
+	attr.PerProgram = c.dependsOnProgram(n)
 	if n.isFallback() {
 		attr.Links = 1
 	} else if attr.Mode&0o200 == 0 {

@@ -47,27 +47,6 @@ func TestASmallSavePassesAnUnrelatedUpload(t *testing.T) {
 	})
 }
 
-func TestAMarkerShowsNoSoonerThanADatabaseThatIsOpenHere(t *testing.T) {
-	inBubble(t, func(t *testing.T, s *servers) {
-		a, b := s.join("a"), s.join("b")
-		page := noise(1, 509-len(databaseHeader))
-		b.write("db", databaseHeader+page+"old")
-		settle(b, a)
-		viewer := a.as(newEditor()).open("db", os.O_RDWR).glance()
-		defer viewer.close()
-		b.write("db", databaseHeader+page+"new")
-		b.wait()
-		b.write("DONE", "ok")
-		b.wait()
-		time.Sleep(time.Minute)
-		var fault error
-		if got := a.tree(); got["DONE"] != "" && got["db"] == databaseHeader+page+"old" {
-			fault = errors.New("the marker showed first")
-		}
-		known.Fails(t, "showed first", fault)
-	})
-}
-
 func TestARecordingThatItsTimeLimitEndsIsSent(t *testing.T) {
 	inBubble(t, func(t *testing.T, s *servers) {
 		a := s.join("a")

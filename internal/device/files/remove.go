@@ -25,9 +25,12 @@ func (c *Core) remove(p Process, directory Node, name string, isDir bool) error 
 	if !isDir && c.dismissFallback(directory, name) {
 		return nil
 	}
+	name, _ = c.meantBy(p, directory, name)
 	e, err := c.child(directory, name)
 	if err != nil {
 		return err
+	} else if c.isKeptForOthers(p, e) {
+		return syscall.EBUSY
 	}
 	if err := c.removable(e, isDir); err != nil {
 		return err

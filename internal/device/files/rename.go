@@ -43,6 +43,8 @@ func (c *Core) Rename(p Process, from Node, fromName string, to Node, toName str
 		return syscall.EEXIST
 	case occupant == nil && mode == Exchange:
 		return syscall.ENOENT
+	case c.isKeptForOthers(p, e), c.isKeptForOthers(p, occupant):
+		return syscall.EBUSY
 	case occupant == e, occupant != nil && e.Link != 0 && e.Link == occupant.Link:
 		return nil
 	}

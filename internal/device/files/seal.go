@@ -152,7 +152,7 @@ func (c *Core) finishSave(n *node, version *content.Version) {
 // noteSave gives an entry new content, to be published by the op with the given
 // id. The servers have, or will have, the blocks of known.
 func (c *Core) noteSave(e *file, saved *entry.Stored, op, staleParent []byte, known *wire.Content) {
-	published := e.Agreed != nil && e.Unsent == nil
+	published := e.Agreed != nil && e.Unsent == nil || e.isOnlyKeptOpen()
 	judged := verdict.OfWrite(verdict.Write{
 		Finished: true, Vouched: true,
 		Unchanged: published && (e.isDir() || e.Saved != nil && entry.SameContent(e.Saved.Content, saved.Content)),
@@ -164,7 +164,9 @@ func (c *Core) noteSave(e *file, saved *entry.Stored, op, staleParent []byte, kn
 		if !published && known == e.Saved.GetContent() {
 			known = nil
 		}
-		if staleParent == nil {
+		if e.isOnlyKeptOpen() {
+			staleParent = e.KeptRevision
+		} else if staleParent == nil {
 			staleParent = e.Unsent.GetParent()
 		}
 		saved.Doubt = doubt.IfUnread(saved.Doubt, e.Unsent != nil && e.Saved.GetDoubt().GetUnread())

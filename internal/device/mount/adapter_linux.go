@@ -92,7 +92,7 @@ func (a *adapter) entry(out *fuse.EntryOut, attr vfs.Attr, err error) fuse.Statu
 	if err == nil {
 		out.NodeId, out.Attr = uint64(attr.Node), a.attr(attr)
 		out.SetEntryTimeout(a.names.present)
-		if out.SetAttrTimeout(cacheFor); attr.Links > 1 {
+		if out.SetAttrTimeout(cacheFor); attr.Links > 1 || attr.PerProgram {
 			out.SetEntryTimeout(0) // Only a lookup asks whether the name matters.
 		}
 	}
@@ -123,7 +123,7 @@ func (a *adapter) Lookup(_ <-chan struct{}, in *fuse.InHeader, name string, out 
 	} else if isWatched {
 		defer out.SetEntryTimeout(0)
 	}
-	if attr.Links > 1 && !a.core.NoteLookup(a.processes.Owner(in.Pid), vfs.Node(in.NodeId), name) {
+	if attr.Links > 1 && !a.core.NoteLookup(a.processes.Owner(in.Pid), vfs.Node(in.NodeId), name) && !attr.PerProgram {
 		defer out.SetEntryTimeout(a.names.present)
 	}
 	return a.entry(out, attr, err)

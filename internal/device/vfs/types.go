@@ -37,6 +37,7 @@ type Attr struct {
 	Holes        int64 // Bytes in whole blocks of zeros.
 	Links        uint32
 	Mtime, Ctime time.Time
+	PerProgram   bool // What its name leads to depends on who asks, so the kernel may not remember that.
 }
 
 // Change is what SetAttr alters. Nil fields stay as they are, but the ctime always moves.
