@@ -70,8 +70,9 @@ func TestEachHolderOfADatabasesLockStartsFromTheLastOnesCommits(t *testing.T) {
 	require.Equal(t, "501", viewer.do("select count(*) from t;"))
 	sh(t, b, `sqlite3 db "insert into t values('theirs', 0)"`)
 	bed.Sync()
-	sh(t, a, `! sqlite3 db "insert into t values('stale', 0)"`)
+	sh(t, a, `sqlite3 db "insert into t values('next', 0)"`)
 	viewer.quit(".quit")
 	bed.Sync()
+	require.Equal(t, "ok ours theirs next", sql(t, b, "rows db"))
 	require.Zero(t, a.Status().Conflicts)
 }

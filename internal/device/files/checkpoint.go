@@ -24,6 +24,7 @@ func (c *Core) applyLeftLog(h *handle, verdict finished.Verdict) {
 	if log == nil {
 		return
 	}
+	c.keptAt(e.folder, e.Place).pin(c.byEntry[log.key])
 	if n := c.byEntry[log.key]; n != nil && n.leftOnPurpose && !n.openForWriting() {
 		c.review(func() { _ = c.withNode(e.key, c.checkpoint) }) // If that fails, it stays held.
 	}

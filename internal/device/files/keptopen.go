@@ -19,7 +19,8 @@ import (
 type keptDatabase struct {
 	database.Kept
 	directory   uint64
-	node, table *node     // LMDB's lock table, if any, has no name.
+	node, table *node // LMDB's lock table, if any, has no name.
+	pinned      []*node
 	visitors    []Process // The last to have found it by its present name.
 }
 
@@ -90,10 +91,18 @@ func (c *Core) placeToKeep(e *file) *wire.Place {
 	}
 }
 
-// take makes holders of all who have a node open, and holds it as the kernel would.
+// pin holds a node as the kernel would, while there are holders. The kernel forgets one whose name it has dropped as soon as that is closed.
+func (k *keptDatabase) pin(n *node) {
+	if k != nil && n != nil && !slices.Contains(k.pinned, n) {
+		n.lookups++
+		k.pinned = append(k.pinned, n)
+	}
+}
+
+// take makes holders of all who have a node open.
 func (k *keptDatabase) take(n *node) {
 	n.kept = k
-	n.lookups++
+	k.pin(n)
 	for _, h := range n.handles {
 		h.kept = k
 	}
@@ -197,11 +206,9 @@ func (c *Core) releaseKept(n *node) {
 		return
 	}
 	f.kept = slices.Delete(f.kept, i, i+1)
-	for _, held := range []*node{k.node, k.table} {
-		if held != nil {
-			held.lookups, held.lingerUntil = held.lookups-1, time.Time{}
-			c.letGo(held)
-		}
+	for _, held := range k.pinned {
+		held.lookups, held.lingerUntil = held.lookups-1, time.Time{}
+		c.letGo(held)
 	}
 }
 
