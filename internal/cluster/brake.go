@@ -106,7 +106,7 @@ func (a *Admin) Undo(ctx context.Context, stop *wire.Brake) (report rewind.Repor
 		return report, nil, err
 	}
 	about := fmt.Sprintf("to %s UTC, undoing only %s", time.Unix(0, stop.BeganNs-1).UTC().Format(time.DateTime+".999"), stop.Device)
-	report, err = a.Rewind(ctx, &wire.Folder{Id: stop.Folder, Name: stop.FolderName}, request, plan.Changes(), len(plan.Left()), about)
+	report, err = a.Rewind(ctx, &wire.Folder{Id: stop.Folder, Name: stop.FolderName}, request, plan.Changes(), plan.Left(), about)
 	return report, plan.Left(), err
 }
 

@@ -65,7 +65,12 @@ func (a *Admin) Repeat(ctx context.Context, homes, waived []string, tell func(st
 			err = a.ordered(ctx, &wire.Order{Id: o.Id, Folder: o.Folder, Action: "leave out " + about, Waived: true}, func() (string, error) { return "", nil })
 		} else if lacks {
 			tell("Repeating " + about)
-			err = a.carryOut(ctx, again, o.TimeNs)
+			if undoing := o.Undoing(); undoing != nil {
+				err = a.Meta.Undoing(ctx, undoing)
+			}
+			if err == nil {
+				err = a.carryOut(ctx, again, o.TimeNs)
+			}
 		}
 		if err != nil {
 			failures = errors.Join(failures, fmt.Errorf("%s: %w", about, err))
@@ -103,7 +108,7 @@ func (a *Admin) carryOut(ctx context.Context, order *wire.Order, givenNs int64) 
 		_, err = a.dropHistory(ctx, order, givenNs)
 		return err
 	}
-	order.Rewind.Through = order.Through
+	order.Rewind.Through, order.Rewind.Spared = order.Through, order.Spared
 	plan, err := a.PlanRewind(ctx, order.Rewind)
 	if rpc.CodeOf(err) == rpc.NotFound {
 		return fmt.Errorf("%w. Leave it out with --except", err)

@@ -33,9 +33,15 @@ func (a *Admin) PlanRewind(ctx context.Context, request *wire.RewindRequest) (st
 
 // Rewind commits a plan's changes under the administrator's name. The audit
 // log gets what it is about, and how many files it leaves.
-func (a *Admin) Rewind(ctx context.Context, folder *wire.Folder, request *wire.RewindRequest, changes rewind.Plan, left int, about string) (rewind.Report, error) {
+func (a *Admin) Rewind(ctx context.Context, folder *wire.Folder, request *wire.RewindRequest, changes, left rewind.Plan, about string) (rewind.Report, error) {
 	order := &wire.Order{Folder: folder, Action: fmt.Sprintf("rewind %q %s", folder.Name, about), Through: request.Through, Rewind: request}
-	return a.rewind(ctx, order, changes, left, 0)
+	for _, step := range left {
+		if step.Spared != 0 {
+			order.Spared = append(order.Spared, step.Spared)
+		}
+	}
+	slices.Sort(order.Spared)
+	return a.rewind(ctx, order, changes, len(left), 0)
 }
 
 func (a *Admin) rewind(ctx context.Context, order *wire.Order, changes rewind.Plan, left int, givenNs int64) (report rewind.Report, err error) {

@@ -126,7 +126,7 @@ func (c *console) rewind(ctx context.Context, r *http.Request) (next string, _ e
 		go func() { // Closing the tab must not leave half a rewind.
 			ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), rewindTimeout)
 			defer cancel()
-			p.report, p.err = c.admin.Rewind(ctx, p.Folder, p.request, p.Changes, len(p.Left), p.About)
+			p.report, p.err = c.admin.Rewind(ctx, p.Folder, p.request, p.Changes, p.Left, p.About)
 			close(p.done)
 		}()
 	})

@@ -58,6 +58,14 @@ func (o *Order) IsWaived() bool {
 	return slices.ContainsFunc(o.Records, func(d *wire.Decision) bool { return d.Order.Waived })
 }
 
+// Undoing describes the work that it undid, for authors who may send that again. It is nil if it undid none.
+func (o *Order) Undoing() *wire.Undoing {
+	if o.Rewind == nil && !o.Empty {
+		return nil
+	}
+	return &wire.Undoing{Folder: o.Folder.Id, Through: o.Through, End: o.End, Forks: o.Forks, Spared: o.Spared, ToTimeNs: o.Rewind.GetToTimeNs(), Device: o.Rewind.GetDevice()}
+}
+
 // History is a folder's, as the servers have it now.
 type History struct {
 	Head, Expired *wire.Cursor

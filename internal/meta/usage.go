@@ -29,6 +29,9 @@ func (s *Server) registerUsageCalls(mux *rpc.Mux) {
 	wire.MetaPurge.Handle(mux, func(ctx context.Context, _ *rpc.Conn, command *wire.PurgeCommand) (*wire.Empty, error) {
 		return &wire.Empty{}, s.untilDone(ctx, wire.ShardOf(command.Folder), formats.Purges, &wire.ShardCommand{Purge: command})
 	})
+	wire.MetaUndoing.Handle(mux, func(ctx context.Context, _ *rpc.Conn, undoing *wire.Undoing) (*wire.Empty, error) {
+		return &wire.Empty{}, s.untilDone(ctx, wire.ShardOf(undoing.Folder), formats.Undoings, &wire.ShardCommand{Undoing: undoing})
+	})
 	wire.MetaAdmit.Handle(mux, s.admitUploads)
 	wire.MetaChangeUsage.Handle(mux, func(ctx context.Context, _ *rpc.Conn, command *wire.UsageCommand) (*wire.Empty, error) {
 		return &wire.Empty{}, s.changeUsage(ctx, command)

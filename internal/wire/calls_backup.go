@@ -27,6 +27,7 @@ var (
 	MetaKeeping   = rpc.NewCall[Keeping, Keeping](341, "meta.keeping", identity.Admin)
 	MetaOrder     = rpc.NewCall[Order, Empty](342, "meta.order", identity.Admin)
 	MetaRestrict  = rpc.NewCall[Restrictions, Restrictions](343, "meta.restrict", identity.Admin).Bulk()
+	MetaUndoing   = rpc.NewCall[Undoing, Empty](344, "meta.undoing", identity.Admin)
 )
 
 // GatewayTwin finds a copy of a state directory that runs beside the original.

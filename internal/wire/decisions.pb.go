@@ -98,8 +98,8 @@ type Order struct {
 	Rewind        *RewindRequest `protobuf:"bytes,10,opt,name=rewind,proto3" json:"rewind,omitempty"`
 	DropHistory   bool           `protobuf:"varint,11,opt,name=drop_history,json=dropHistory,proto3" json:"drop_history,omitempty"`
 	Purges        []*Purge       `protobuf:"bytes,14,rep,name=purges,proto3" json:"purges,omitempty"`
-	Empty         bool           `protobuf:"varint,12,opt,name=empty,proto3" json:"empty,omitempty"`           // With drop_history: it first deleted every file,
-	Spared        []uint64       `protobuf:"fixed64,13,rep,packed,name=spared,proto3" json:"spared,omitempty"` // but for these.
+	Empty         bool           `protobuf:"varint,12,opt,name=empty,proto3" json:"empty,omitempty"`           // With drop_history: it first deleted every file.
+	Spared        []uint64       `protobuf:"fixed64,13,rep,packed,name=spared,proto3" json:"spared,omitempty"` // The files that this or a rewind left, in ascending order.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }

@@ -198,6 +198,7 @@ type SnapshotReply struct {
 	Expired       *Cursor                `protobuf:"bytes,4,opt,name=expired,proto3" json:"expired,omitempty"`                   // The log is whole after this position.
 	Forks         []*Fork                `protobuf:"bytes,90,rep,name=forks,proto3" json:"forks,omitempty"`                      // Oldest first.
 	Purges        []*Purge               `protobuf:"bytes,110,rep,name=purges,proto3" json:"purges,omitempty"`                   // On the first page: all of the folder's.
+	Undoings      []*Undoing             `protobuf:"bytes,150,rep,name=undoings,proto3" json:"undoings,omitempty"`               // Likewise, oldest first.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -274,6 +275,106 @@ func (x *SnapshotReply) GetPurges() []*Purge {
 	return nil
 }
 
+func (x *SnapshotReply) GetUndoings() []*Undoing {
+	if x != nil {
+		return x.Undoings
+	}
+	return nil
+}
+
+// Undoing says which work an administrator's rewind or emptying undid in a history that is lost. Shards store it as it is.
+type Undoing struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Folder        uint64                 `protobuf:"varint,1,opt,name=folder,proto3" json:"folder,omitempty"`
+	Through       uint64                 `protobuf:"varint,2,opt,name=through,proto3" json:"through,omitempty"` // This and the next three are as in its Order.
+	End           *Cursor                `protobuf:"bytes,3,opt,name=end,proto3" json:"end,omitempty"`
+	Forks         []*Fork                `protobuf:"bytes,4,rep,name=forks,proto3" json:"forks,omitempty"`
+	Spared        []uint64               `protobuf:"fixed64,5,rep,packed,name=spared,proto3" json:"spared,omitempty"`
+	ToTimeNs      int64                  `protobuf:"varint,6,opt,name=to_time_ns,json=toTimeNs,proto3" json:"to_time_ns,omitempty"` // This and the next are as in a rewind's request. An emptying has neither.
+	Device        string                 `protobuf:"bytes,7,opt,name=device,proto3" json:"device,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Undoing) Reset() {
+	*x = Undoing{}
+	mi := &file_folder_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Undoing) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Undoing) ProtoMessage() {}
+
+func (x *Undoing) ProtoReflect() protoreflect.Message {
+	mi := &file_folder_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Undoing.ProtoReflect.Descriptor instead.
+func (*Undoing) Descriptor() ([]byte, []int) {
+	return file_folder_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Undoing) GetFolder() uint64 {
+	if x != nil {
+		return x.Folder
+	}
+	return 0
+}
+
+func (x *Undoing) GetThrough() uint64 {
+	if x != nil {
+		return x.Through
+	}
+	return 0
+}
+
+func (x *Undoing) GetEnd() *Cursor {
+	if x != nil {
+		return x.End
+	}
+	return nil
+}
+
+func (x *Undoing) GetForks() []*Fork {
+	if x != nil {
+		return x.Forks
+	}
+	return nil
+}
+
+func (x *Undoing) GetSpared() []uint64 {
+	if x != nil {
+		return x.Spared
+	}
+	return nil
+}
+
+func (x *Undoing) GetToTimeNs() int64 {
+	if x != nil {
+		return x.ToTimeNs
+	}
+	return 0
+}
+
+func (x *Undoing) GetDevice() string {
+	if x != nil {
+		return x.Device
+	}
+	return ""
+}
+
 // HistoryRequest pages through retained revisions, oldest first.
 type HistoryRequest struct {
 	state              protoimpl.MessageState `protogen:"open.v1"`
@@ -291,7 +392,7 @@ type HistoryRequest struct {
 
 func (x *HistoryRequest) Reset() {
 	*x = HistoryRequest{}
-	mi := &file_folder_proto_msgTypes[4]
+	mi := &file_folder_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -303,7 +404,7 @@ func (x *HistoryRequest) String() string {
 func (*HistoryRequest) ProtoMessage() {}
 
 func (x *HistoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_folder_proto_msgTypes[4]
+	mi := &file_folder_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -316,7 +417,7 @@ func (x *HistoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryRequest.ProtoReflect.Descriptor instead.
 func (*HistoryRequest) Descriptor() ([]byte, []int) {
-	return file_folder_proto_rawDescGZIP(), []int{4}
+	return file_folder_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *HistoryRequest) GetFolder() uint64 {
@@ -386,7 +487,7 @@ type HistoryReply struct {
 
 func (x *HistoryReply) Reset() {
 	*x = HistoryReply{}
-	mi := &file_folder_proto_msgTypes[5]
+	mi := &file_folder_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -398,7 +499,7 @@ func (x *HistoryReply) String() string {
 func (*HistoryReply) ProtoMessage() {}
 
 func (x *HistoryReply) ProtoReflect() protoreflect.Message {
-	mi := &file_folder_proto_msgTypes[5]
+	mi := &file_folder_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -411,7 +512,7 @@ func (x *HistoryReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryReply.ProtoReflect.Descriptor instead.
 func (*HistoryReply) Descriptor() ([]byte, []int) {
-	return file_folder_proto_rawDescGZIP(), []int{5}
+	return file_folder_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *HistoryReply) GetRevisions() []*Revision {
@@ -444,15 +545,16 @@ type RewindRequest struct {
 	ToTimeNs      int64                  `protobuf:"varint,3,opt,name=to_time_ns,json=toTimeNs,proto3" json:"to_time_ns,omitempty"` // Zero: the moment before path was deleted.
 	Device        string                 `protobuf:"bytes,4,opt,name=device,proto3" json:"device,omitempty"`                        // If set, undo only what this device did.
 	Page          []byte                 `protobuf:"bytes,5,opt,name=page,proto3" json:"page,omitempty"`
-	Asker         string                 `protobuf:"bytes,60,opt,name=asker,proto3" json:"asker,omitempty"`       // The device that will commit the plan. Files that others have locked are left.
-	Through       uint64                 `protobuf:"varint,150,opt,name=through,proto3" json:"through,omitempty"` // If set, later revisions stay, unless an administrator's repeated order made them.
+	Asker         string                 `protobuf:"bytes,60,opt,name=asker,proto3" json:"asker,omitempty"`             // The device that will commit the plan. Files that others have locked are left.
+	Through       uint64                 `protobuf:"varint,150,opt,name=through,proto3" json:"through,omitempty"`       // If set, later revisions stay, unless an administrator's repeated order made them.
+	Spared        []uint64               `protobuf:"fixed64,151,rep,packed,name=spared,proto3" json:"spared,omitempty"` // Files that stay as they are.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RewindRequest) Reset() {
 	*x = RewindRequest{}
-	mi := &file_folder_proto_msgTypes[6]
+	mi := &file_folder_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -464,7 +566,7 @@ func (x *RewindRequest) String() string {
 func (*RewindRequest) ProtoMessage() {}
 
 func (x *RewindRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_folder_proto_msgTypes[6]
+	mi := &file_folder_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -477,7 +579,7 @@ func (x *RewindRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RewindRequest.ProtoReflect.Descriptor instead.
 func (*RewindRequest) Descriptor() ([]byte, []int) {
-	return file_folder_proto_rawDescGZIP(), []int{6}
+	return file_folder_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *RewindRequest) GetFolder() uint64 {
@@ -529,6 +631,13 @@ func (x *RewindRequest) GetThrough() uint64 {
 	return 0
 }
 
+func (x *RewindRequest) GetSpared() []uint64 {
+	if x != nil {
+		return x.Spared
+	}
+	return nil
+}
+
 type RewindReply struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Steps         []*RewindStep          `protobuf:"bytes,1,rep,name=steps,proto3" json:"steps,omitempty"`
@@ -540,7 +649,7 @@ type RewindReply struct {
 
 func (x *RewindReply) Reset() {
 	*x = RewindReply{}
-	mi := &file_folder_proto_msgTypes[7]
+	mi := &file_folder_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -552,7 +661,7 @@ func (x *RewindReply) String() string {
 func (*RewindReply) ProtoMessage() {}
 
 func (x *RewindReply) ProtoReflect() protoreflect.Message {
-	mi := &file_folder_proto_msgTypes[7]
+	mi := &file_folder_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -565,7 +674,7 @@ func (x *RewindReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RewindReply.ProtoReflect.Descriptor instead.
 func (*RewindReply) Descriptor() ([]byte, []int) {
-	return file_folder_proto_rawDescGZIP(), []int{7}
+	return file_folder_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *RewindReply) GetSteps() []*RewindStep {
@@ -595,15 +704,16 @@ type RewindStep struct {
 	Path          []byte                 `protobuf:"bytes,1,opt,name=path,proto3" json:"path,omitempty"`
 	Summary       string                 `protobuf:"bytes,2,opt,name=summary,proto3" json:"summary,omitempty"` // For people: "restore", "delete", "move back from a/b".
 	Ops           []*Op                  `protobuf:"bytes,3,rep,name=ops,proto3" json:"ops,omitempty"`
-	Left          string                 `protobuf:"bytes,4,opt,name=left,proto3" json:"left,omitempty"`        // For people: why the file will not be, or not wholly, as it was.
-	Tainted       bool                   `protobuf:"varint,5,opt,name=tainted,proto3" json:"tainted,omitempty"` // It is left with a colleague's save that may hold bytes that were to be undone.
+	Left          string                 `protobuf:"bytes,4,opt,name=left,proto3" json:"left,omitempty"`         // For people: why the file will not be, or not wholly, as it was.
+	Tainted       bool                   `protobuf:"varint,5,opt,name=tainted,proto3" json:"tainted,omitempty"`  // It is left with a colleague's save that may hold bytes that were to be undone.
+	Spared        uint64                 `protobuf:"fixed64,150,opt,name=spared,proto3" json:"spared,omitempty"` // The file, if it is tainted or wholly left.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RewindStep) Reset() {
 	*x = RewindStep{}
-	mi := &file_folder_proto_msgTypes[8]
+	mi := &file_folder_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -615,7 +725,7 @@ func (x *RewindStep) String() string {
 func (*RewindStep) ProtoMessage() {}
 
 func (x *RewindStep) ProtoReflect() protoreflect.Message {
-	mi := &file_folder_proto_msgTypes[8]
+	mi := &file_folder_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -628,7 +738,7 @@ func (x *RewindStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RewindStep.ProtoReflect.Descriptor instead.
 func (*RewindStep) Descriptor() ([]byte, []int) {
-	return file_folder_proto_rawDescGZIP(), []int{8}
+	return file_folder_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *RewindStep) GetPath() []byte {
@@ -666,6 +776,13 @@ func (x *RewindStep) GetTainted() bool {
 	return false
 }
 
+func (x *RewindStep) GetSpared() uint64 {
+	if x != nil {
+		return x.Spared
+	}
+	return 0
+}
+
 // FindRequest searches the names of a folder's living and deleted files, ignoring case.
 type FindRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -678,7 +795,7 @@ type FindRequest struct {
 
 func (x *FindRequest) Reset() {
 	*x = FindRequest{}
-	mi := &file_folder_proto_msgTypes[9]
+	mi := &file_folder_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -690,7 +807,7 @@ func (x *FindRequest) String() string {
 func (*FindRequest) ProtoMessage() {}
 
 func (x *FindRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_folder_proto_msgTypes[9]
+	mi := &file_folder_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -703,7 +820,7 @@ func (x *FindRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindRequest.ProtoReflect.Descriptor instead.
 func (*FindRequest) Descriptor() ([]byte, []int) {
-	return file_folder_proto_rawDescGZIP(), []int{9}
+	return file_folder_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *FindRequest) GetFolder() uint64 {
@@ -738,7 +855,7 @@ type FindReply struct {
 
 func (x *FindReply) Reset() {
 	*x = FindReply{}
-	mi := &file_folder_proto_msgTypes[10]
+	mi := &file_folder_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -750,7 +867,7 @@ func (x *FindReply) String() string {
 func (*FindReply) ProtoMessage() {}
 
 func (x *FindReply) ProtoReflect() protoreflect.Message {
-	mi := &file_folder_proto_msgTypes[10]
+	mi := &file_folder_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -763,7 +880,7 @@ func (x *FindReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindReply.ProtoReflect.Descriptor instead.
 func (*FindReply) Descriptor() ([]byte, []int) {
-	return file_folder_proto_rawDescGZIP(), []int{10}
+	return file_folder_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *FindReply) GetRevisions() []*Revision {
@@ -806,14 +923,24 @@ const file_folder_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\v2\x12.vouch.LockSummaryR\x05value:\x028\x01\"=\n" +
 	"\x0fSnapshotRequest\x12\x16\n" +
 	"\x06folder\x18\x01 \x01(\x04R\x06folder\x12\x12\n" +
-	"\x04page\x18\x02 \x01(\fR\x04page\"\xf4\x01\n" +
+	"\x04page\x18\x02 \x01(\fR\x04page\"\xa1\x02\n" +
 	"\rSnapshotReply\x12%\n" +
 	"\x06cursor\x18\x01 \x01(\v2\r.vouch.CursorR\x06cursor\x12-\n" +
 	"\trevisions\x18\x02 \x03(\v2\x0f.vouch.RevisionR\trevisions\x12\x1b\n" +
 	"\tnext_page\x18\x03 \x01(\fR\bnextPage\x12'\n" +
 	"\aexpired\x18\x04 \x01(\v2\r.vouch.CursorR\aexpired\x12!\n" +
 	"\x05forks\x18Z \x03(\v2\v.vouch.ForkR\x05forks\x12$\n" +
-	"\x06purges\x18n \x03(\v2\f.vouch.PurgeR\x06purges\"\x8a\x02\n" +
+	"\x06purges\x18n \x03(\v2\f.vouch.PurgeR\x06purges\x12+\n" +
+	"\bundoings\x18\x96\x01 \x03(\v2\x0e.vouch.UndoingR\bundoings\"\xcd\x01\n" +
+	"\aUndoing\x12\x16\n" +
+	"\x06folder\x18\x01 \x01(\x04R\x06folder\x12\x18\n" +
+	"\athrough\x18\x02 \x01(\x04R\athrough\x12\x1f\n" +
+	"\x03end\x18\x03 \x01(\v2\r.vouch.CursorR\x03end\x12!\n" +
+	"\x05forks\x18\x04 \x03(\v2\v.vouch.ForkR\x05forks\x12\x16\n" +
+	"\x06spared\x18\x05 \x03(\x06R\x06spared\x12\x1c\n" +
+	"\n" +
+	"to_time_ns\x18\x06 \x01(\x03R\btoTimeNs\x12\x16\n" +
+	"\x06device\x18\a \x01(\tR\x06device\"\x8a\x02\n" +
 	"\x0eHistoryRequest\x12\x16\n" +
 	"\x06folder\x18\x01 \x01(\x04R\x06folder\x12\x12\n" +
 	"\x04file\x18\x02 \x01(\x06R\x04file\x12\x12\n" +
@@ -827,7 +954,7 @@ const file_folder_proto_rawDesc = "" +
 	"\fHistoryReply\x12-\n" +
 	"\trevisions\x18\x01 \x03(\v2\x0f.vouch.RevisionR\trevisions\x12\x14\n" +
 	"\x05paths\x18\x02 \x03(\fR\x05paths\x12\x12\n" +
-	"\x04more\x18\x03 \x01(\bR\x04more\"\xb6\x01\n" +
+	"\x04more\x18\x03 \x01(\bR\x04more\"\xcf\x01\n" +
 	"\rRewindRequest\x12\x16\n" +
 	"\x06folder\x18\x01 \x01(\x04R\x06folder\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\fR\x04path\x12\x1c\n" +
@@ -836,19 +963,21 @@ const file_folder_proto_rawDesc = "" +
 	"\x06device\x18\x04 \x01(\tR\x06device\x12\x12\n" +
 	"\x04page\x18\x05 \x01(\fR\x04page\x12\x14\n" +
 	"\x05asker\x18< \x01(\tR\x05asker\x12\x19\n" +
-	"\athrough\x18\x96\x01 \x01(\x04R\athrough\"t\n" +
+	"\athrough\x18\x96\x01 \x01(\x04R\athrough\x12\x17\n" +
+	"\x06spared\x18\x97\x01 \x03(\x06R\x06spared\"t\n" +
 	"\vRewindReply\x12'\n" +
 	"\x05steps\x18\x01 \x03(\v2\x11.vouch.RewindStepR\x05steps\x12\x1b\n" +
 	"\tnext_page\x18\x02 \x01(\fR\bnextPage\x12\x1f\n" +
 	"\vdevice_seen\x18\x03 \x01(\bR\n" +
-	"deviceSeen\"\x85\x01\n" +
+	"deviceSeen\"\x9e\x01\n" +
 	"\n" +
 	"RewindStep\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\fR\x04path\x12\x18\n" +
 	"\asummary\x18\x02 \x01(\tR\asummary\x12\x1b\n" +
 	"\x03ops\x18\x03 \x03(\v2\t.vouch.OpR\x03ops\x12\x12\n" +
 	"\x04left\x18\x04 \x01(\tR\x04left\x12\x18\n" +
-	"\atainted\x18\x05 \x01(\bR\atainted\"M\n" +
+	"\atainted\x18\x05 \x01(\bR\atainted\x12\x17\n" +
+	"\x06spared\x18\x96\x01 \x01(\x06R\x06spared\"M\n" +
 	"\vFindRequest\x12\x16\n" +
 	"\x06folder\x18\x01 \x01(\x04R\x06folder\x12\x12\n" +
 	"\x04text\x18\x02 \x01(\tR\x04text\x12\x12\n" +
@@ -870,45 +999,49 @@ func file_folder_proto_rawDescGZIP() []byte {
 	return file_folder_proto_rawDescData
 }
 
-var file_folder_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_folder_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_folder_proto_goTypes = []any{
 	(*HeadsRequest)(nil),    // 0: vouch.HeadsRequest
 	(*HeadsReply)(nil),      // 1: vouch.HeadsReply
 	(*SnapshotRequest)(nil), // 2: vouch.SnapshotRequest
 	(*SnapshotReply)(nil),   // 3: vouch.SnapshotReply
-	(*HistoryRequest)(nil),  // 4: vouch.HistoryRequest
-	(*HistoryReply)(nil),    // 5: vouch.HistoryReply
-	(*RewindRequest)(nil),   // 6: vouch.RewindRequest
-	(*RewindReply)(nil),     // 7: vouch.RewindReply
-	(*RewindStep)(nil),      // 8: vouch.RewindStep
-	(*FindRequest)(nil),     // 9: vouch.FindRequest
-	(*FindReply)(nil),       // 10: vouch.FindReply
-	nil,                     // 11: vouch.HeadsReply.LocksEntry
-	(*Cursor)(nil),          // 12: vouch.Cursor
-	(*Revision)(nil),        // 13: vouch.Revision
-	(*Fork)(nil),            // 14: vouch.Fork
-	(*Purge)(nil),           // 15: vouch.Purge
-	(*Op)(nil),              // 16: vouch.Op
-	(*LockSummary)(nil),     // 17: vouch.LockSummary
+	(*Undoing)(nil),         // 4: vouch.Undoing
+	(*HistoryRequest)(nil),  // 5: vouch.HistoryRequest
+	(*HistoryReply)(nil),    // 6: vouch.HistoryReply
+	(*RewindRequest)(nil),   // 7: vouch.RewindRequest
+	(*RewindReply)(nil),     // 8: vouch.RewindReply
+	(*RewindStep)(nil),      // 9: vouch.RewindStep
+	(*FindRequest)(nil),     // 10: vouch.FindRequest
+	(*FindReply)(nil),       // 11: vouch.FindReply
+	nil,                     // 12: vouch.HeadsReply.LocksEntry
+	(*Cursor)(nil),          // 13: vouch.Cursor
+	(*Revision)(nil),        // 14: vouch.Revision
+	(*Fork)(nil),            // 15: vouch.Fork
+	(*Purge)(nil),           // 16: vouch.Purge
+	(*Op)(nil),              // 17: vouch.Op
+	(*LockSummary)(nil),     // 18: vouch.LockSummary
 }
 var file_folder_proto_depIdxs = []int32{
-	12, // 0: vouch.HeadsReply.heads:type_name -> vouch.Cursor
-	11, // 1: vouch.HeadsReply.locks:type_name -> vouch.HeadsReply.LocksEntry
-	12, // 2: vouch.SnapshotReply.cursor:type_name -> vouch.Cursor
-	13, // 3: vouch.SnapshotReply.revisions:type_name -> vouch.Revision
-	12, // 4: vouch.SnapshotReply.expired:type_name -> vouch.Cursor
-	14, // 5: vouch.SnapshotReply.forks:type_name -> vouch.Fork
-	15, // 6: vouch.SnapshotReply.purges:type_name -> vouch.Purge
-	13, // 7: vouch.HistoryReply.revisions:type_name -> vouch.Revision
-	8,  // 8: vouch.RewindReply.steps:type_name -> vouch.RewindStep
-	16, // 9: vouch.RewindStep.ops:type_name -> vouch.Op
-	13, // 10: vouch.FindReply.revisions:type_name -> vouch.Revision
-	17, // 11: vouch.HeadsReply.LocksEntry.value:type_name -> vouch.LockSummary
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	13, // 0: vouch.HeadsReply.heads:type_name -> vouch.Cursor
+	12, // 1: vouch.HeadsReply.locks:type_name -> vouch.HeadsReply.LocksEntry
+	13, // 2: vouch.SnapshotReply.cursor:type_name -> vouch.Cursor
+	14, // 3: vouch.SnapshotReply.revisions:type_name -> vouch.Revision
+	13, // 4: vouch.SnapshotReply.expired:type_name -> vouch.Cursor
+	15, // 5: vouch.SnapshotReply.forks:type_name -> vouch.Fork
+	16, // 6: vouch.SnapshotReply.purges:type_name -> vouch.Purge
+	4,  // 7: vouch.SnapshotReply.undoings:type_name -> vouch.Undoing
+	13, // 8: vouch.Undoing.end:type_name -> vouch.Cursor
+	15, // 9: vouch.Undoing.forks:type_name -> vouch.Fork
+	14, // 10: vouch.HistoryReply.revisions:type_name -> vouch.Revision
+	9,  // 11: vouch.RewindReply.steps:type_name -> vouch.RewindStep
+	17, // 12: vouch.RewindStep.ops:type_name -> vouch.Op
+	14, // 13: vouch.FindReply.revisions:type_name -> vouch.Revision
+	18, // 14: vouch.HeadsReply.LocksEntry.value:type_name -> vouch.LockSummary
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_folder_proto_init() }
@@ -924,7 +1057,7 @@ func file_folder_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_folder_proto_rawDesc), len(file_folder_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   12,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

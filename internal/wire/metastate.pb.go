@@ -44,6 +44,7 @@ type ShardCommand struct {
 	Era            uint64                 `protobuf:"varint,90,opt,name=era,proto3" json:"era,omitempty"`                                         // That of the group's log. Each recovery begins a later one.
 	EraEndsLocks   bool                   `protobuf:"varint,91,opt,name=era_ends_locks,json=eraEndsLocks,proto3" json:"era_ends_locks,omitempty"` // Set with every era, but for the first logs of format 5.
 	Purge          *PurgeCommand          `protobuf:"bytes,110,opt,name=purge,proto3" json:"purge,omitempty"`
+	Undoing        *Undoing               `protobuf:"bytes,150,opt,name=undoing,proto3" json:"undoing,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -193,6 +194,13 @@ func (x *ShardCommand) GetEraEndsLocks() bool {
 func (x *ShardCommand) GetPurge() *PurgeCommand {
 	if x != nil {
 		return x.Purge
+	}
+	return nil
+}
+
+func (x *ShardCommand) GetUndoing() *Undoing {
+	if x != nil {
+		return x.Undoing
 	}
 	return nil
 }
@@ -1342,7 +1350,7 @@ var File_metastate_proto protoreflect.FileDescriptor
 const file_metastate_proto_rawDesc = "" +
 	"\n" +
 	"\x0fmetastate.proto\x12\x05vouch\x1a\vmodel.proto\x1a\vbrake.proto\x1a\n" +
-	"held.proto\x1a\vlocks.proto\x1a\rcontrol.proto\x1a\x0fdecisions.proto\x1a\vpurge.proto\x1a\vshard.proto\x1a\vtrust.proto\x1a\vusage.proto\"\xd2\x04\n" +
+	"held.proto\x1a\vlocks.proto\x1a\rcontrol.proto\x1a\x0fdecisions.proto\x1a\ffolder.proto\x1a\vpurge.proto\x1a\vshard.proto\x1a\vtrust.proto\x1a\vusage.proto\"\xfd\x04\n" +
 	"\fShardCommand\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x17\n" +
 	"\atime_ns\x18\x02 \x01(\x03R\x06timeNs\x12,\n" +
@@ -1365,7 +1373,8 @@ const file_metastate_proto_rawDesc = "" +
 	"\x05brake\x18P \x01(\v2\x13.vouch.BrakeRequestR\x05brake\x12\x10\n" +
 	"\x03era\x18Z \x01(\x04R\x03era\x12$\n" +
 	"\x0eera_ends_locks\x18[ \x01(\bR\feraEndsLocks\x12)\n" +
-	"\x05purge\x18n \x01(\v2\x13.vouch.PurgeCommandR\x05purge\"\xa5\x01\n" +
+	"\x05purge\x18n \x01(\v2\x13.vouch.PurgeCommandR\x05purge\x12)\n" +
+	"\aundoing\x18\x96\x01 \x01(\v2\x0e.vouch.UndoingR\aundoing\"\xa5\x01\n" +
 	"\bScouting\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x16\n" +
 	"\x06absent\x18\x02 \x01(\fR\x06absent\x12+\n" +
@@ -1507,30 +1516,31 @@ var file_metastate_proto_goTypes = []any{
 	(*LockRequest)(nil),        // 15: vouch.LockRequest
 	(*BrakeRequest)(nil),       // 16: vouch.BrakeRequest
 	(*PurgeCommand)(nil),       // 17: vouch.PurgeCommand
-	(*Cursor)(nil),             // 18: vouch.Cursor
-	(*Usage)(nil),              // 19: vouch.Usage
-	(*FolderLocks)(nil),        // 20: vouch.FolderLocks
-	(*FolderBrakes)(nil),       // 21: vouch.FolderBrakes
-	(*Fork)(nil),               // 22: vouch.Fork
-	(*Revision)(nil),           // 23: vouch.Revision
-	(Outcome_Result)(0),        // 24: vouch.Outcome.Result
-	(*Attributes)(nil),         // 25: vouch.Attributes
-	(*ClusterMap)(nil),         // 26: vouch.ClusterMap
-	(*Change)(nil),             // 27: vouch.Change
-	(*CertificateRequest)(nil), // 28: vouch.CertificateRequest
-	(*IncidentReport)(nil),     // 29: vouch.IncidentReport
-	(*AuditNote)(nil),          // 30: vouch.AuditNote
-	(*MassChanges)(nil),        // 31: vouch.MassChanges
-	(*Sightings)(nil),          // 32: vouch.Sightings
-	(*Restrictions)(nil),       // 33: vouch.Restrictions
-	(*Rollback)(nil),           // 34: vouch.Rollback
-	(*Order)(nil),              // 35: vouch.Order
-	(*Keeping)(nil),            // 36: vouch.Keeping
-	(*HeldFiles)(nil),          // 37: vouch.HeldFiles
-	(*AcceptOrder)(nil),        // 38: vouch.AcceptOrder
-	(*TrustChange)(nil),        // 39: vouch.TrustChange
-	(*Subject)(nil),            // 40: vouch.Subject
-	(*Totals)(nil),             // 41: vouch.Totals
+	(*Undoing)(nil),            // 18: vouch.Undoing
+	(*Cursor)(nil),             // 19: vouch.Cursor
+	(*Usage)(nil),              // 20: vouch.Usage
+	(*FolderLocks)(nil),        // 21: vouch.FolderLocks
+	(*FolderBrakes)(nil),       // 22: vouch.FolderBrakes
+	(*Fork)(nil),               // 23: vouch.Fork
+	(*Revision)(nil),           // 24: vouch.Revision
+	(Outcome_Result)(0),        // 25: vouch.Outcome.Result
+	(*Attributes)(nil),         // 26: vouch.Attributes
+	(*ClusterMap)(nil),         // 27: vouch.ClusterMap
+	(*Change)(nil),             // 28: vouch.Change
+	(*CertificateRequest)(nil), // 29: vouch.CertificateRequest
+	(*IncidentReport)(nil),     // 30: vouch.IncidentReport
+	(*AuditNote)(nil),          // 31: vouch.AuditNote
+	(*MassChanges)(nil),        // 32: vouch.MassChanges
+	(*Sightings)(nil),          // 33: vouch.Sightings
+	(*Restrictions)(nil),       // 34: vouch.Restrictions
+	(*Rollback)(nil),           // 35: vouch.Rollback
+	(*Order)(nil),              // 36: vouch.Order
+	(*Keeping)(nil),            // 37: vouch.Keeping
+	(*HeldFiles)(nil),          // 38: vouch.HeldFiles
+	(*AcceptOrder)(nil),        // 39: vouch.AcceptOrder
+	(*TrustChange)(nil),        // 40: vouch.TrustChange
+	(*Subject)(nil),            // 41: vouch.Subject
+	(*Totals)(nil),             // 42: vouch.Totals
 }
 var file_metastate_proto_depIdxs = []int32{
 	13, // 0: vouch.ShardCommand.commits:type_name -> vouch.ShardCommit
@@ -1539,40 +1549,41 @@ var file_metastate_proto_depIdxs = []int32{
 	15, // 3: vouch.ShardCommand.lock:type_name -> vouch.LockRequest
 	16, // 4: vouch.ShardCommand.brake:type_name -> vouch.BrakeRequest
 	17, // 5: vouch.ShardCommand.purge:type_name -> vouch.PurgeCommand
-	12, // 6: vouch.Scouting.found:type_name -> vouch.Scouting.Found
-	18, // 7: vouch.FolderState.head:type_name -> vouch.Cursor
-	18, // 8: vouch.FolderState.expired:type_name -> vouch.Cursor
-	19, // 9: vouch.FolderState.usage:type_name -> vouch.Usage
-	20, // 10: vouch.FolderState.locks:type_name -> vouch.FolderLocks
-	21, // 11: vouch.FolderState.brakes:type_name -> vouch.FolderBrakes
-	22, // 12: vouch.FolderState.forks:type_name -> vouch.Fork
-	23, // 13: vouch.LogEntry.revision:type_name -> vouch.Revision
-	7,  // 14: vouch.TreeNode.moves:type_name -> vouch.Moves
-	24, // 15: vouch.Memo.result:type_name -> vouch.Outcome.Result
-	25, // 16: vouch.Memo.had:type_name -> vouch.Attributes
-	26, // 17: vouch.ControlCommand.found:type_name -> vouch.ClusterMap
-	27, // 18: vouch.ControlCommand.change:type_name -> vouch.Change
-	28, // 19: vouch.ControlCommand.certify:type_name -> vouch.CertificateRequest
-	29, // 20: vouch.ControlCommand.incidents:type_name -> vouch.IncidentReport
-	30, // 21: vouch.ControlCommand.note:type_name -> vouch.AuditNote
-	31, // 22: vouch.ControlCommand.mass_changes:type_name -> vouch.MassChanges
-	32, // 23: vouch.ControlCommand.sightings:type_name -> vouch.Sightings
-	10, // 24: vouch.ControlCommand.recovery:type_name -> vouch.Recovery
-	33, // 25: vouch.ControlCommand.reimpose:type_name -> vouch.Restrictions
-	34, // 26: vouch.ControlCommand.rollback:type_name -> vouch.Rollback
-	35, // 27: vouch.ControlCommand.order:type_name -> vouch.Order
-	36, // 28: vouch.ControlCommand.kept:type_name -> vouch.Keeping
-	37, // 29: vouch.ControlCommand.held:type_name -> vouch.HeldFiles
-	38, // 30: vouch.ControlCommand.accept:type_name -> vouch.AcceptOrder
-	39, // 31: vouch.ControlCommand.trust:type_name -> vouch.TrustChange
-	40, // 32: vouch.ControlCommand.caller:type_name -> vouch.Subject
-	26, // 33: vouch.Recovery.map:type_name -> vouch.ClusterMap
-	41, // 34: vouch.ControlState.totals:type_name -> vouch.Totals
-	35, // [35:35] is the sub-list for method output_type
-	35, // [35:35] is the sub-list for method input_type
-	35, // [35:35] is the sub-list for extension type_name
-	35, // [35:35] is the sub-list for extension extendee
-	0,  // [0:35] is the sub-list for field type_name
+	18, // 6: vouch.ShardCommand.undoing:type_name -> vouch.Undoing
+	12, // 7: vouch.Scouting.found:type_name -> vouch.Scouting.Found
+	19, // 8: vouch.FolderState.head:type_name -> vouch.Cursor
+	19, // 9: vouch.FolderState.expired:type_name -> vouch.Cursor
+	20, // 10: vouch.FolderState.usage:type_name -> vouch.Usage
+	21, // 11: vouch.FolderState.locks:type_name -> vouch.FolderLocks
+	22, // 12: vouch.FolderState.brakes:type_name -> vouch.FolderBrakes
+	23, // 13: vouch.FolderState.forks:type_name -> vouch.Fork
+	24, // 14: vouch.LogEntry.revision:type_name -> vouch.Revision
+	7,  // 15: vouch.TreeNode.moves:type_name -> vouch.Moves
+	25, // 16: vouch.Memo.result:type_name -> vouch.Outcome.Result
+	26, // 17: vouch.Memo.had:type_name -> vouch.Attributes
+	27, // 18: vouch.ControlCommand.found:type_name -> vouch.ClusterMap
+	28, // 19: vouch.ControlCommand.change:type_name -> vouch.Change
+	29, // 20: vouch.ControlCommand.certify:type_name -> vouch.CertificateRequest
+	30, // 21: vouch.ControlCommand.incidents:type_name -> vouch.IncidentReport
+	31, // 22: vouch.ControlCommand.note:type_name -> vouch.AuditNote
+	32, // 23: vouch.ControlCommand.mass_changes:type_name -> vouch.MassChanges
+	33, // 24: vouch.ControlCommand.sightings:type_name -> vouch.Sightings
+	10, // 25: vouch.ControlCommand.recovery:type_name -> vouch.Recovery
+	34, // 26: vouch.ControlCommand.reimpose:type_name -> vouch.Restrictions
+	35, // 27: vouch.ControlCommand.rollback:type_name -> vouch.Rollback
+	36, // 28: vouch.ControlCommand.order:type_name -> vouch.Order
+	37, // 29: vouch.ControlCommand.kept:type_name -> vouch.Keeping
+	38, // 30: vouch.ControlCommand.held:type_name -> vouch.HeldFiles
+	39, // 31: vouch.ControlCommand.accept:type_name -> vouch.AcceptOrder
+	40, // 32: vouch.ControlCommand.trust:type_name -> vouch.TrustChange
+	41, // 33: vouch.ControlCommand.caller:type_name -> vouch.Subject
+	27, // 34: vouch.Recovery.map:type_name -> vouch.ClusterMap
+	42, // 35: vouch.ControlState.totals:type_name -> vouch.Totals
+	36, // [36:36] is the sub-list for method output_type
+	36, // [36:36] is the sub-list for method input_type
+	36, // [36:36] is the sub-list for extension type_name
+	36, // [36:36] is the sub-list for extension extendee
+	0,  // [0:36] is the sub-list for field type_name
 }
 
 func init() { file_metastate_proto_init() }
@@ -1586,6 +1597,7 @@ func file_metastate_proto_init() {
 	file_locks_proto_init()
 	file_control_proto_init()
 	file_decisions_proto_init()
+	file_folder_proto_init()
 	file_purge_proto_init()
 	file_shard_proto_init()
 	file_trust_proto_init()

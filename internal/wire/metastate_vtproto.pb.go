@@ -42,6 +42,7 @@ func (m *ShardCommand) CloneVT() *ShardCommand {
 	r.Era = m.Era
 	r.EraEndsLocks = m.EraEndsLocks
 	r.Purge = m.Purge.CloneVT()
+	r.Undoing = m.Undoing.CloneVT()
 	if rhs := m.Commits; rhs != nil {
 		tmpContainer := make([]*ShardCommit, len(rhs))
 		for k, v := range rhs {
@@ -456,6 +457,9 @@ func (this *ShardCommand) EqualVT(that *ShardCommand) bool {
 		return false
 	}
 	if !this.Purge.EqualVT(that.Purge) {
+		return false
+	}
+	if !this.Undoing.EqualVT(that.Undoing) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -990,6 +994,18 @@ func (m *ShardCommand) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Undoing != nil {
+		size, err := m.Undoing.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x9
+		i--
+		dAtA[i] = 0xb2
 	}
 	if m.Purge != nil {
 		size, err := m.Purge.MarshalToSizedBufferVT(dAtA[:i])
@@ -2318,6 +2334,10 @@ func (m *ShardCommand) SizeVT() (n int) {
 		l = m.Purge.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.Undoing != nil {
+		l = m.Undoing.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3198,6 +3218,42 @@ func (m *ShardCommand) UnmarshalVT(dAtA []byte) error {
 				m.Purge = &PurgeCommand{}
 			}
 			if err := m.Purge.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 150:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Undoing", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Undoing == nil {
+				m.Undoing = &Undoing{}
+			}
+			if err := m.Undoing.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -6597,6 +6653,42 @@ func (m *ShardCommand) UnmarshalVTUnsafe(dAtA []byte) error {
 				m.Purge = &PurgeCommand{}
 			}
 			if err := m.Purge.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 150:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Undoing", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Undoing == nil {
+				m.Undoing = &Undoing{}
+			}
+			if err := m.Undoing.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex

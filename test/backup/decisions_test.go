@@ -193,6 +193,6 @@ func rewindAsAdministrator(t *testing.T, bed *testbed.Bed, to time.Time) {
 	request := &wire.RewindRequest{Folder: folder.Id, ToTimeNs: to.UnixNano()}
 	plan, err := admin.PlanRewind(t.Context(), request)
 	require.NoError(t, err)
-	_, err = admin.Rewind(t.Context(), folder, request, plan, 0, "in a test")
+	_, err = admin.Rewind(t.Context(), folder, request, plan.Changes(), plan.Left(), "in a test")
 	require.NoError(t, err)
 }

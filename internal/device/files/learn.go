@@ -10,6 +10,7 @@ import (
 	"vouch/internal/device/entry"
 	"vouch/internal/device/fetch"
 	"vouch/internal/device/purged"
+	"vouch/internal/device/resend"
 	"vouch/internal/device/safe"
 	"vouch/internal/wire"
 )
@@ -142,7 +143,10 @@ func (c *Core) LearnSnapshot(id uint64, pages func(page []byte) (*wire.SnapshotR
 	}
 	c.takePurges(id, first.Purges)
 	across := crossing{to: first.Cursor.GetSeq(), expired: first.Expired.GetSeq()}
-	c.locked(func() { across.parting = safe.Parting(forksOf(f.Forks), forksOf(first.Forks)) })
+	parting := func(forks []*wire.Fork) uint64 { return safe.Parting(forksOf(f.Forks), forksOf(forks)) }
+	c.locked(func() {
+		across.parting, across.undoings = parting(first.Forks), resend.Missed(first.Undoings, c.cfg.Device, f.Cursor, parting)
+	})
 	diverged, err := c.hasDiverged(f, across.parting, first, next)
 	if err != nil {
 		return err

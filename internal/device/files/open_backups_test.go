@@ -9,7 +9,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"vouch/internal/testbed/known"
-	"vouch/internal/wire"
 )
 
 func TestARestoreQuarantinesNothingThatItsAuthorSendsAgain(t *testing.T) {
@@ -40,45 +39,5 @@ func TestADeviceWorksOfflineAfterLosingItsIndex(t *testing.T) {
 		a.start()
 		_, err := a.tryRead("doc")
 		known.Fails(t, "input/output error", err)
-	})
-}
-
-func TestAnAuthorWhoMissedARewindSendsNothingAgainThatItUndid(t *testing.T) {
-	inBubble(t, func(t *testing.T, s *servers) {
-		a, away := s.join("a"), s.join("away")
-		a.write("doc", "good")
-		strike, moment := s.disaster(a, away), time.Now()
-		time.Sleep(time.Hour)
-		away.write("doc", away.read("doc")+", scrambled")
-		away.wait()
-		away.disconnect()
-		s.rewindAsAdministrator(t, moment, wire.ID{1})
-		a.wait()
-		strike()
-		connectInTurn(a, away)
-		var fault error
-		if requireSame(a, away)["doc"] != "good" {
-			fault = errors.New("the harm is back")
-		}
-		known.Fails(t, "is back", fault)
-	})
-}
-
-func TestADeletionOfAFileThatARestoreLackedOutlastsANewerOne(t *testing.T) {
-	inBubble(t, func(t *testing.T, s *servers) {
-		a := s.join("a")
-		older := s.disaster(a)
-		a.write("doc", "work")
-		newer := s.disaster(a)
-		older()
-		a.play("rm doc;s")
-		connectInTurn(a)
-		newer()
-		connectInTurn(a)
-		var fault error
-		if len(a.tree()) > 0 {
-			fault = errors.New("the deleted file is back")
-		}
-		known.Fails(t, "is back", fault)
 	})
 }

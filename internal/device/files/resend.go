@@ -50,6 +50,13 @@ func (c *Core) noteWork(e *file, revision *wire.Revision) {
 	}
 }
 
+// noteIdleDeletion records one from a lost history that found no file in this one. Another backup may have the file.
+func (c *Core) noteIdleDeletion(o *op) {
+	if o.Op.Verb == wire.Op_DELETE && o.Outcome.Result == wire.Outcome_MERGED && (o.Op.Crossed || o.Position <= o.folder.lostUpTo) {
+		c.index.Put(workTable.in(o.folder, o.Entry), c.workOn(o.key()).Deleting(o.Op, o.Outcome.Seq, c.now()).Encode())
+	}
+}
+
 // maker returns the queued op that one of this device's revisions came of, or nil.
 func (c *Core) maker(k key, revision *wire.Revision) *entry.Queued {
 	ops := c.queued[k]
@@ -201,7 +208,7 @@ func (c *Core) sendAgain(f *folder, across crossing, own, deletions []*wire.Revi
 		if !f.Rebuilding { // Its index cannot say what is this device's.
 			c.findMissedMoves(f, &across, own, files)
 			worked := slices.DeleteFunc(slices.Clone(files), func(file *resend.File) bool { return file.Work.Seq == 0 })
-			plan := c.planResending(f, worked, absent, blocksOf(own))
+			plan := c.planResending(f, across, worked, absent, blocksOf(own))
 			c.noteFollowers(f, worked, plan)
 			c.queueFirst(f, across, plan)
 			for _, file := range worked {
@@ -215,7 +222,7 @@ func (c *Core) sendAgain(f *folder, across crossing, own, deletions []*wire.Revi
 	return slices.Concat(own, deletions), nil
 }
 
-func (c *Core) planResending(f *folder, files []*resend.File, absent map[uint64]bool, onServers map[wire.Hash]bool) resend.Plan {
+func (c *Core) planResending(f *folder, across crossing, files []*resend.File, absent map[uint64]bool, onServers map[wire.Hash]bool) resend.Plan {
 	last := func(id uint64) *wire.Revision {
 		if e := c.get(key{f, id}); e != nil && e.Alive() {
 			return e.Remote
@@ -231,7 +238,7 @@ func (c *Core) planResending(f *folder, files []*resend.File, absent map[uint64]
 			}
 		}
 	}
-	tree := resend.Tree{Directory: last, Absent: absent, Work: func(id uint64) resend.Work { return c.workOn(key{f, id}) }}
+	tree := resend.Tree{Directory: last, Absent: absent, Undoings: across.undoings, Work: func(id uint64) resend.Work { return c.workOn(key{f, id}) }}
 	tree.Holder = func(place *wire.Place) uint64 {
 		if e := c.at(f, place); e != nil && e.Alive() && e.Remote.Place.EqualVT(place) {
 			return cmp.Or(c.claims[spotOf(f, place)], e.id)

@@ -20,6 +20,8 @@ type Tree struct {
 	Work func(id uint64) Work
 	// Holder returns the file that has a place on the servers, or else in the history that was lost, or zero.
 	Holder func(*wire.Place) uint64
+	// Undoings came after all that the device knows of it.
+	Undoings Undoings
 }
 
 // Step is an op, with what the queue needs to know of it.
@@ -48,8 +50,10 @@ type Plan struct {
 // Make returns the lost ops in the order in which they were made.
 func Make(files []*File, tree Tree) Plan {
 	p := planner{Plan: Plan{Parents: map[uint64]*wire.Revision{}}, tree: tree, changes: map[uint64]*change{}, contents: map[uint64]map[string]*change{}}
+	lost := map[uint64]*wire.Revision{}
 	for _, f := range files {
-		p.add(f.decide())
+		lost[f.ID] = f.Last
+		p.add(f.without(tree.Undoings).decide())
 	}
 	for _, c := range slices.Clone(p.all) {
 		if c.arrives() {
@@ -62,12 +66,16 @@ func Make(files []*File, tree Tree) Plan {
 	p.spareOriginals()
 	p.replay()
 	for _, c := range p.all {
-		if c.rebases {
+		if last, worked := lost[c.ID]; worked {
+			c.Last = last
+		}
+		if c.rebases && c.Last != nil {
 			p.Parents[c.ID] = &wire.Revision{Id: c.parent(), Content: c.Base()}
 		}
 	}
 	for i, step := range p.Steps {
-		p.Steps[i].IsLast = bytes.Equal(step.Op.Id, p.changes[step.Op.File].sent)
+		c := p.changes[step.Op.File]
+		p.Steps[i].IsLast, p.Steps[i].Lost = bytes.Equal(step.Op.Id, c.sent), c.Last
 	}
 	return p.Plan
 }

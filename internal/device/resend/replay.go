@@ -209,7 +209,7 @@ func (p *planner) send(c *change, op acked.Op, place *wire.Place) {
 
 func (p *planner) step(c *change, was acked.Op, place *wire.Place, id []byte) {
 	op := &wire.Op{Id: id, Verb: was.Verb, File: c.ID, Parent: c.parent(), Kind: c.kind(), Place: place, VersionControl: was.VersionControl, Moved: was.Moved && was.Verb == wire.Op_DELETE}
-	s := Step{Op: op, Base: c.Base(), TimeNs: was.SavedNs, Half: was.Half, Lost: c.Last}
+	s := Step{Op: op, Base: c.Base(), TimeNs: was.SavedNs, Half: was.Half}
 	switch op.Verb {
 	case wire.Op_CREATE, wire.Op_WRITE:
 		if op.Attributes, op.Content, op.Doubt = c.Last.GetAttributes(), c.Last.GetContent(), c.doubt(); c.Last == nil {

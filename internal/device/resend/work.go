@@ -84,6 +84,13 @@ func (w Work) After(before, r *wire.Revision) Work {
 	return w
 }
 
+// Deleting adds a deletion that found no file, when the log ended at a position.
+func (w Work) Deleting(op *wire.Op, head uint64, timeNs int64) Work {
+	r := &wire.Revision{Id: op.Id, Seq: head + 1, TimeNs: max(timeNs, w.TimeNs), Place: op.Place, Deleted: true}
+	w.Ops = w.Ops.Add(nil, r, acked.MarksOf(op))
+	return w.After(nil, r)
+}
+
 // Took reports whether this device last put the file at a place.
 func (w Work) Took(place *wire.Place) bool { return w.Place == sum(place) }
 

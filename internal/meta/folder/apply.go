@@ -58,6 +58,8 @@ func Apply(tx kv.Tx, command *wire.ShardCommand) (_ *Result, err error) {
 		s.changeUsage(command.Usage, command.TimeNs)
 	case command.Purge != nil:
 		s.purge(command.Purge, command.TimeNs)
+	case command.Undoing != nil:
+		s.keepUndoing(command.Undoing)
 	case command.Brake != nil:
 		s.voidTicket(command.Brake)
 		s.decideBrake(command.Brake, command.TimeNs)

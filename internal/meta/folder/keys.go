@@ -20,6 +20,7 @@
 //	D folder device            Brake, as it stopped: what got through has not been dealt with
 //	T folder device            Ticket
 //	P folder file              Purge
+//	U folder time seq          Undoing
 //	L folder dir name          Lock
 //	H folder device            LockHolder
 //	q period folder [id]       a log, or a memo, that expiry has to visit
@@ -52,6 +53,7 @@ const (
 	damageTag   = 'D'
 	ticketTag   = 'T'
 	purgeTag    = 'P'
+	undoingTag  = 'U'
 	lockTag     = 'L'
 	holderTag   = 'H'
 	queueTag    = 'q'

@@ -138,10 +138,14 @@ func (p *planner) standing(file uint64) *wire.Revision {
 }
 
 func (p *planner) step(c *change, path []byte, summary []string, ops ...*wire.Op) {
+	var spared uint64
+	if c.Tainted || len(ops) == 0 {
+		spared = c.now.File
+	}
 	switch {
 	case len(ops) != 0:
-		p.steps = append(p.steps, &wire.RewindStep{Path: path, Summary: strings.Join(summary, ", "), Ops: ops, Left: c.Left, Tainted: c.Tainted})
+		p.steps = append(p.steps, &wire.RewindStep{Path: path, Summary: strings.Join(summary, ", "), Ops: ops, Left: c.Left, Tainted: c.Tainted, Spared: spared})
 	case c.Left != "":
-		p.left = append(p.left, &wire.RewindStep{Path: path, Summary: "leave", Left: c.Left, Tainted: c.Tainted})
+		p.left = append(p.left, &wire.RewindStep{Path: path, Summary: "leave", Left: c.Left, Tainted: c.Tainted, Spared: spared})
 	}
 }

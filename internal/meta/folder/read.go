@@ -110,6 +110,9 @@ func Snapshot(r kv.Reader, request *wire.SnapshotRequest) (_ *wire.SnapshotReply
 	if len(request.Page) == 0 && state.Usage.GetPurges() > 0 {
 		reply.Purges = v.purges()
 	}
+	if len(request.Page) == 0 {
+		reply.Undoings = v.undoings()
+	}
 	var p page
 	kv.Scan(v, v.nodeKey(from), v.table(nodeTag).End(), func(key, value []byte) bool {
 		file := kv.LastNumber(key)

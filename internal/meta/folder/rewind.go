@@ -37,6 +37,9 @@ func Rewind(r kv.Reader, request *wire.RewindRequest, seed wire.ID) (_ *wire.Rew
 		return nil, err
 	}
 	seen := len(t.changes) > 0
+	for _, file := range request.Spared {
+		delete(t.changes, file)
+	}
 	t.spareLocked(request.Asker)
 	t.arrange(top)
 	return &wire.RewindReply{Steps: t.plan(seed), DeviceSeen: seen}, nil

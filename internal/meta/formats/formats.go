@@ -45,6 +45,7 @@ const (
 	Peaks         = 6 // The log notes where a clock has gone back.
 	Doubts        = 6 // Revisions carry marks of doubt.
 	Purges        = 6
+	Undoings      = 6 // A folder keeps what repeated orders first undid.
 	MovesOut      = 6 // The deletion that ends a move to another folder is no harm.
 )
 

@@ -1,0 +1,88 @@
+package resend
+
+import (
+	"slices"
+	"strings"
+
+	"vouch/internal/device/acked"
+	"vouch/internal/wire"
+)
+
+// An op that an administrator undid is not sent again, even by an author who never heard of that.
+// Its content is then lost like a colleague's, and so goes to quarantine.
+
+// Undoings are the orders that a device missed in the history that it followed.
+type Undoings []*wire.Undoing
+
+// Missed picks them from a folder's. known is the device's cursor, and parting is where its history parts from another, or zero.
+func Missed(all []*wire.Undoing, device string, known *wire.Cursor, parting func([]*wire.Fork) uint64) (missed Undoings) {
+	for i, u := range all {
+		takesBack := func(later *wire.Undoing) bool {
+			return later.ToTimeNs != 0 && later.ToTimeNs < u.End.GetTimeNs() && (later.Device == "" || strings.HasSuffix(later.Device, wire.AdministratorSuffix))
+		}
+		if u.Device != "" && u.Device != device || known.GetTimeNs() >= u.End.GetTimeNs() || slices.ContainsFunc(all[i+1:], takesBack) {
+			continue
+		} else if at := parting(u.Forks); at != 0 {
+			u = u.CloneVT()
+			u.Through = min(u.Through, at-1)
+		}
+		missed = append(missed, u)
+	}
+	return missed
+}
+
+func (all Undoings) undid(f *File, op acked.Op) bool {
+	return slices.ContainsFunc(all, func(u *wire.Undoing) bool {
+		if _, spared := slices.BinarySearch(u.Spared, f.ID); spared || min(op.Seq, f.Work.Seq) > u.Through || op.TimeNs > u.End.GetTimeNs() {
+			return false
+		} else if u.ToTimeNs == 0 {
+			return op.Verb != wire.Op_DELETE
+		}
+		return op.SavedNs > u.ToTimeNs
+	})
+}
+
+// without returns a file as it would be had its last ops, which were undone, never been made.
+func (f File) without(undoings Undoings) *File {
+	w, kept := &f.Work, len(f.Work.Ops)
+	for kept > 0 && undoings.undid(&f, w.Ops[kept-1]) {
+		kept--
+	}
+	// The summary answers for an op that was not kept, but knows only the time of the latest.
+	isUndone := func(seq uint64, verbs ...wire.Op_Verb) bool {
+		if _, recorded := w.Ops.Last(verbs...); recorded {
+			_, undone := w.Ops[kept:].Last(verbs...)
+			return undone
+		}
+		op := w.standIn(seq, nil)
+		if op.Verb = verbs[0]; op.Seq != w.Seq {
+			op.SavedNs = 0
+		}
+		return undoings.undid(&f, op)
+	}
+	if w.Deleted && isUndone(w.Seq, wire.Op_DELETE) {
+		if w.Deleted = false; f.Last == nil && alive(f.base) { // Its earlier moves stand.
+			f.Last = f.base.CloneVT()
+			if n := len(w.Ops); n > 0 {
+				f.Last.Place = w.Ops[n-1].Place
+			}
+		}
+	}
+	if isUndone(w.WroteSeq, wire.Op_WRITE, wire.Op_CREATE) {
+		w.Content = 0
+	}
+	if isUndone(w.Seq, wire.Op_SET_ATTRIBUTES, wire.Op_WRITE) {
+		w.Attributes = 0
+	}
+	if f.Last != nil && w.Took(f.Last.Place) && isUndone(w.MovedSeq, wire.Op_MOVE, wire.Op_CREATE) {
+		if w.Place = 0; kept > 0 {
+			f.Last = f.Last.CloneVT()
+			f.Last.Place = w.Ops[kept-1].Place
+		}
+		if placed, is := w.Ops[:kept].Last(wire.Op_MOVE, wire.Op_CREATE); is {
+			w.Place, w.MovedSeq = sum(placed.Place), placed.Seq
+		}
+	}
+	w.Ops = w.Ops[:kept]
+	return &f
+}
