@@ -234,7 +234,7 @@ func (c *Core) judgePlacing(p Process, source, heir *file, place *wire.Place) pl
 	}
 	placed := c.targetOf(source)
 	isKnown := born.author != nil || source.Saved == nil || source.Draft != nil || mover.Known(placed).Content == placed.Content
-	if !isKnown && mover.PutBack(t) {
+	if !isKnown && settle.OfMove(source.Place, place) != settle.Backup && mover.PutBack(t) {
 		c.markAsTheirs(source)
 		if replaces {
 			return placing{staleParent: noRevision, settled: true}

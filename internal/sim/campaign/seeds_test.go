@@ -1,0 +1,24 @@
+package campaign
+
+import (
+	"testing"
+	"testing/synctest"
+
+	"github.com/stretchr/testify/require"
+)
+
+// violationsOf plays one device.
+func violationsOf(t *testing.T, seed uint64) (violations []Violation) {
+	synctest.Test(t, func(t *testing.T) {
+		report, err := Run(t.Context(), Options{Seed: seed, Faults: 1, Parallel: 1})
+		require.NoError(t, err)
+		violations = report.Violations
+	})
+	return violations
+}
+
+func TestHealthyWorkMakesNoFalseConflict(t *testing.T) {
+	for _, seed := range []uint64{150000244, 150004546} {
+		require.Empty(t, violationsOf(t, seed))
+	}
+}
