@@ -20,3 +20,12 @@ func IsAwaited(ctx context.Context) bool {
 		return ctx.Value(awaitedKey{}) != nil
 	}
 }
+
+type patientKey struct{}
+
+// Patient has fetches wait out a short outage. It is for reads of a file that was opened ahead of its download:
+// their program has no other revision to go back to.
+func Patient(ctx context.Context) context.Context { return context.WithValue(ctx, patientKey{}, true) }
+
+// IsPatient reports a context that came from Patient.
+func IsPatient(ctx context.Context) bool { return ctx.Value(patientKey{}) != nil }

@@ -8,6 +8,7 @@ import (
 	"syscall"
 
 	"vouch/internal/device/content"
+	"vouch/internal/device/fetch"
 	"vouch/internal/device/held"
 	"vouch/internal/device/seen"
 	"vouch/internal/wire"
@@ -31,6 +32,7 @@ type handle struct {
 	written     held.Span // In the current draft.
 	harm        seen.Harm // The most that it has done to the last save, in the current draft.
 	overwriting seen.Overwriting
+	misreading  seen.Misreading
 }
 
 func (h *handle) access() int    { return h.flags & (os.O_WRONLY | os.O_RDWR) }
@@ -214,9 +216,13 @@ func (c *Core) read(ctx context.Context, number Handle, data []byte, offset int6
 	for {
 		var w *work
 		var version *content.Version
+		var isHeard bool
 		c.locked(func() {
+			isHeard = number.IsWatched() || h.misreading.Stands()
 			if w, err = n.work, c.openBytes(n); w == nil && n.version != nil {
-				version = n.version.Retain()
+				if version = n.version.Retain(); version.Manifest().Partial && c.savedOf(n).GetComing() {
+					ctx = fetch.Patient(ctx)
+				}
 			}
 		})
 		var count int
@@ -230,15 +236,15 @@ func (c *Core) read(ctx context.Context, number Handle, data []byte, offset int6
 			return 0, syscall.EIO // Its only content was a draft that has been set aside.
 		}
 		if err == nil {
-			if number.IsWatched() {
-				c.locked(func() { c.noteReadTo(h, offset+int64(count), intoCache) })
+			if isHeard {
+				c.locked(func() { c.noteReadOf(h, offset, offset+int64(count), intoCache) })
 			}
 			return count, nil
 		}
 		c.mu.Lock()
 		replaced := w != nil && w != n.work
 		if !replaced && ctx.Err() == nil {
-			c.noteFailedRead(h)
+			c.noteFailedRead(h, offset, offset+int64(len(data)))
 		}
 		c.mu.Unlock()
 		if !replaced {

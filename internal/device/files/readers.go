@@ -64,21 +64,26 @@ func (c *Core) noteRead(program *seen.Program, n *node, place *wire.Place, t see
 	}
 }
 
-// noteReadTo hears of each read, and where it ends.
-func (c *Core) noteReadTo(h *handle, end int64, intoCache bool) {
-	if r := c.rereadings[h]; r != nil && !h.node.hidesLastSave() {
-		r.Reach(entry.VersionOf(c.savedOf(h.node)), end, intoCache)
+// noteReadOf hears of each read that is watched, or follows a failed one.
+func (c *Core) noteReadOf(h *handle, offset, end int64, intoCache bool) {
+	n, version := h.node, entry.VersionOf(c.savedOf(h.node))
+	if r := c.rereadings[h]; r != nil && !n.hidesLastSave() {
+		r.Reach(version, end, intoCache)
+	} else if n.work == nil && h.misreading.Mend(version.Content, offset, end) {
+		for _, e := range c.entriesOf(n) {
+			c.noteRead(c.seen.Program(h.opener), n, e.Place, c.targetOf(e))
+		}
 	}
 }
 
 // noteFailedRead takes back the reading that an open counted as. What the program saves next may be all that it could make
 // without the file, so even this device's own content then counts as a colleague's.
-func (c *Core) noteFailedRead(h *handle) {
+func (c *Core) noteFailedRead(h *handle, offset, end int64) {
 	if r := c.rereadings[h]; r != nil {
 		r.NoteFailure()
 		return
 	}
-	program := c.seen.Program(h.opener)
+	program, isTakenBack := c.seen.Program(h.opener), h.misreading.Stands()
 	for _, e := range c.entriesOf(h.node) {
 		if h.node.work != nil || e.Saved == nil || e.Agreed == nil || program.Stale(c.targetOf(e), seen.Replace) {
 			continue
@@ -88,6 +93,10 @@ func (c *Core) noteFailedRead(h *handle) {
 			c.markAsTheirs(e)
 		}
 		program.FailToRead(c.targetOf(e))
+		isTakenBack = true
+	}
+	if saved := c.savedOf(h.node); isTakenBack {
+		h.misreading.Fail(entry.VersionOf(saved).Content, offset, min(end, int64(saved.GetContent().GetSize())))
 	}
 }
 

@@ -17,6 +17,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"vouch/internal/blockcodec"
+	"vouch/internal/device/fetch"
 	"vouch/internal/device/files"
 	"vouch/internal/device/syncer"
 	"vouch/internal/disk"
@@ -178,6 +179,8 @@ type member struct {
 	questions atomic.Int64 // About history.
 
 	beforeFetch func(wire.Hash)
+	delay       func()        // Passes while each message travels.
+	outage      chan struct{} // If set, a patient fetch waits for it to be closed.
 	holdUploads bool
 	emptyPages  int // That precede a snapshot, ten seconds apart.
 }
@@ -301,6 +304,14 @@ func (m *member) connect() {
 	loops.Go(func() { m.follow(ctx, core) })
 }
 
+// travel reports whether the connection has outlasted a message's delay.
+func (m *member) travel() bool {
+	if m.delay != nil {
+		m.delay()
+	}
+	return m.online.Load()
+}
+
 // gateway is how a member's sender reaches the servers.
 type gateway struct {
 	*member
@@ -315,6 +326,8 @@ func (g *gateway) SendCommit(ctx context.Context, request *wire.CommitRequest) (
 		} else if g.servers.lacks(request.Cursor) {
 			return nil, rpc.Errorf(rpc.Invalid, "the servers have gone back")
 		}
+		g.travel()
+		defer g.travel()
 		return g.servers.commit(g.name, request), nil
 	})
 }
@@ -371,6 +384,7 @@ func (m *member) follow(ctx context.Context, core *files.Core) {
 		updates, changed := s.log[next:], s.changed
 		s.mu.Unlock()
 		for _, update := range updates {
+			m.travel()
 			if err := core.Learn(update.CloneVT()); err != nil && strings.Contains(err.Error(), "another history") {
 				m.follow(ctx, core)
 				return
@@ -399,14 +413,19 @@ func (m *member) snapshot(core *files.Core) error {
 		} else if string(page) == "first" {
 			page = nil
 		}
+		m.travel()
+		defer m.travel()
 		return folder.Snapshot(m.servers.meta.View(), &wire.SnapshotRequest{Folder: folderID, Page: page})
 	})
 }
 
 var errOffline = rpc.Errorf(rpc.Unavailable, "offline")
 
-func (m *member) Block(_ context.Context, request *wire.GetBlockRequest) (*wire.Block, error) {
-	if !m.online.Load() {
+func (m *member) Block(ctx context.Context, request *wire.GetBlockRequest) (*wire.Block, error) {
+	if !m.online.Load() && fetch.IsPatient(ctx) && m.outage != nil {
+		<-m.outage
+	}
+	if !m.travel() {
 		return nil, errOffline
 	}
 	if m.beforeFetch != nil {
@@ -428,6 +447,7 @@ func (m *member) Heads(_ context.Context, request *wire.HeadsRequest) (*wire.Hea
 	if !m.online.Load() {
 		return nil, errOffline
 	}
+	defer m.travel()
 	return folder.Heads(m.servers.meta.View(), request)
 }
 
@@ -436,6 +456,7 @@ func (m *member) History(_ context.Context, request *wire.HistoryRequest) (*wire
 		return nil, errOffline
 	}
 	m.questions.Add(1)
+	defer m.travel()
 	return folder.History(m.servers.meta.View(), request)
 }
 

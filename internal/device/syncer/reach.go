@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"vouch/internal/device/fetch"
 	"vouch/internal/link"
 	"vouch/internal/rpc"
 	"vouch/internal/wire"
@@ -31,10 +32,13 @@ type reach struct {
 	mu     sync.Mutex
 	online context.Context // Ends, with the reason, when the servers count as gone.
 	end    context.CancelCauseFunc
-	grace  *time.Timer // Runs during an outage.
-	paused bool
-	why    error
-	linked linked
+	// expected outlasts online until an outage is longestRefusal old, if that broke a connection.
+	expected context.Context
+	despair  context.CancelCauseFunc
+	grace    *time.Timer // Runs during an outage.
+	paused   bool
+	why      error
+	linked   linked
 	// welcomed says that the core has heard of the last absence's end.
 	welcomed bool
 	gone     func() // Runs before online ends, so that a call which then fails finds the core offline.
@@ -62,6 +66,7 @@ func (r *reach) pause() {
 	r.restore()
 	r.gone()
 	r.end(errPaused)
+	r.despair(errPaused)
 }
 
 func (r *reach) set(status link.Status) {
@@ -98,6 +103,9 @@ func (r *reach) restore() {
 	if r.online == nil || r.online.Err() != nil {
 		r.online, r.end = context.WithCancelCause(context.Background())
 	}
+	if r.expected == nil || r.expected.Err() != nil {
+		r.expected, r.despair = context.WithCancelCause(context.Background())
+	}
 }
 
 func (r *reach) doubt() {
@@ -108,14 +116,21 @@ func (r *reach) doubt() {
 		if r.grace != grace {
 			return
 		}
-		r.welcomed = false
-		r.linked.set(false)
-		if r.gone(); r.why == nil {
-			r.end(errOffline)
-			return
+		why := errOffline
+		if r.why != nil { // Not wrapped: the network's errno must not become an application's.
+			why = fmt.Errorf("%w: %s", errOffline, r.why.Error())
 		}
-		// Not wrapped: the network's errno must not become an application's.
-		r.end(fmt.Errorf("%w: %s", errOffline, r.why.Error()))
+		if r.online.Err() == nil {
+			r.linked.set(false)
+			r.gone()
+			r.end(why)
+		}
+		if r.welcomed {
+			grace.Reset(longestRefusal - outageGrace)
+		} else {
+			r.despair(why)
+		}
+		r.welcomed = false
 	})
 	r.grace = grace
 }
@@ -126,6 +141,14 @@ func (r *reach) whenOffline(do func(why error)) (stop func() bool) {
 	online := r.online
 	r.mu.Unlock()
 	return context.AfterFunc(online, func() { do(context.Cause(online)) })
+}
+
+// whenHopeless is whenOffline for a call that waits out a short outage.
+func (r *reach) whenHopeless(do func(why error)) (stop func() bool) {
+	r.mu.Lock()
+	expected := r.expected
+	r.mu.Unlock()
+	return context.AfterFunc(expected, func() { do(context.Cause(expected)) })
 }
 
 // patience runs from a call's first failure: its time on a slow link before that is none, and nor is a wait in line.
@@ -145,7 +168,11 @@ func whileOnline[Reply any](ctx context.Context, r *reach, call func(context.Con
 	var p patience
 	ctx, giveUp := context.WithCancelCause(ctx)
 	defer giveUp(nil)
-	defer r.whenOffline(giveUp)()
+	when := r.whenOffline
+	if fetch.IsPatient(ctx) {
+		when = r.whenHopeless
+	}
+	defer when(giveUp)()
 	reply, err := call(link.WatchRefusals(ctx, func(err error) {
 		if p.endsWith(rpc.AsError(err)) {
 			giveUp(fmt.Errorf("%w: %s", errOffline, err.Error()))

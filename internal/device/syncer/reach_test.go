@@ -1,12 +1,16 @@
 package syncer
 
 import (
+	"context"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"vouch/internal/clock"
+	"vouch/internal/device/fetch"
+	"vouch/internal/link"
 	"vouch/internal/rpc"
 	"vouch/internal/wire"
 )
@@ -32,6 +36,43 @@ func TestACallOutlastsAnOverloadButNotTheLackOfALeader(t *testing.T) {
 					ends = p.endsWith(c.refusal)
 				}
 				require.Equal(t, c.ends, ends)
+			})
+		})
+	}
+}
+
+func TestAPatientCallWaitsOutAShortOutage(t *testing.T) {
+	const answer = time.Minute
+	outage := func(r *reach) {
+		r.set(link.Status{Connected: true})
+		r.welcome()
+		r.set(link.Status{})
+		time.Sleep(15 * time.Second)
+	}
+	for name, c := range map[string]struct {
+		play              func(*reach)
+		ordinary, patient time.Duration
+	}{
+		"never connected": {func(*reach) {}, outageGrace, outageGrace},
+		"a long outage":   {outage, outageGrace, longestRefusal},
+		"paused in one":   {func(r *reach) { outage(r); r.pause() }, outageGrace, 15 * time.Second},
+		"two short ones":  {func(r *reach) { outage(r); outage(r); r.set(link.Status{Connected: true}) }, outageGrace, answer},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				r, start := newReach(func() {}), time.Now()
+				call := func(ctx context.Context) <-chan time.Duration {
+					lasted := make(chan time.Duration, 1)
+					go func() {
+						_, _ = whileOnline(ctx, r, func(ctx context.Context) (any, error) { clock.Sleep(ctx, answer); return nil, ctx.Err() })
+						lasted <- time.Since(start)
+					}()
+					return lasted
+				}
+				ordinary, patient := call(t.Context()), call(fetch.Patient(t.Context()))
+				c.play(r)
+				require.Equal(t, c.ordinary, <-ordinary)
+				require.Equal(t, c.patient, <-patient)
 			})
 		})
 	}

@@ -1,0 +1,45 @@
+package seen
+
+// Misreading is what one open file has failed to read of a content. The kernel repeats a
+// read ahead that fails, and a program may try again too, so a failure stands only until those bytes are read.
+type Misreading struct {
+	content Sum
+	missing []span
+}
+
+type span struct{ from, to int64 }
+
+// maxMissing bounds the work of each read. Past it, all that is missing counts as one span.
+const maxMissing = 64
+
+// Fail hears of a read that failed. It ends within the file.
+func (m *Misreading) Fail(content Sum, from, to int64) {
+	failed := span{from, to}
+	if len(m.missing) >= maxMissing {
+		for _, s := range m.missing {
+			failed = span{min(failed.from, s.from), max(failed.to, s.to)}
+		}
+		m.missing = nil
+	}
+	m.content, m.missing = content, append(m.missing, failed)
+}
+
+// Stands reports whether any bytes are missing.
+func (m *Misreading) Stands() bool { return len(m.missing) > 0 }
+
+// Mend hears of a read that succeeded, and reports whether it gave the last of what was missing.
+func (m *Misreading) Mend(content Sum, from, to int64) bool {
+	if !m.Stands() || content != m.content {
+		return false
+	}
+	missing := m.missing
+	m.missing = nil
+	for _, s := range missing {
+		for _, rest := range []span{{s.from, min(s.to, from)}, {max(s.from, to), s.to}} {
+			if rest.from < rest.to {
+				m.Fail(content, rest.from, rest.to)
+			}
+		}
+	}
+	return !m.Stands()
+}

@@ -1,0 +1,12 @@
+# A failed read outlived its retry
+
+- **Who found it:** reading the code, after the independent check's seed 8612. That run's record was not kept, so this is a cause with just its symptoms, and not proven to be its cause.
+- **How it showed:** a device replaced a file that only it writes. The save became a conflict copy, and the name showed the save before.
+- **Cause:** a failed read takes back the reading that its open counted as, even of the device's own content. But most reads are the kernel's, ahead of the program,
+  and the kernel repeats one that fails. The program then has every byte and has seen no error, and was still stale for good.
+- **Wrong guesses:** a reused process or thread id, which both tables check for. A parent lost with some part of the state:
+  `TestRandomLossesOfStateMakeNoConflictCopyOfASoleAuthorsSave` found nothing in 1,500 seeds, nor in 8,000 with delayed messages.
+- **Fix:** a failure stands until the same open file has read every byte that failed, of the same content (`seen.Misreading`).
+- **What was rejected:** ignoring reads into the cache, since nearly all are; and forgiving at any later success, since a program may skip a bad page.
+- **What is left:** if another open file fills the cache meanwhile, the retry never gets here, and the copy is still made.
+- **Test:** `TestAFailedReadMakesNoConflictCopyOnceItsBytesAreRead`. Its two healthy cases failed before.
