@@ -33,12 +33,13 @@ The folder stays due until one collection has reached every server. Erasing a 20
 An unsent edit of the file goes with it. Keeping that in quarantine would honour "real work is never thrown away", but it nearly always has the same secret, and the order says that quarantines lose it too. `status` says so.
 A device that still has the file drops all under its paths. One that does not drops only what is older than the purge, since each snapshot repeats every purge, and a later file may have the name.
 
-Paths and times alone left three copies:
+Paths and times alone left four copies:
 
 | Left | Fix |
 |---|---|
 | One set aside before its directory was renamed | An item now has its file's id |
 | One that a restore set aside before the order was repeated | The same. A shard that lacks the file also logs the purge, or connected devices would never hear. Giving the order a new time would drop a later file's work |
+| A database's hot journal, which has a path of its own | It goes too, if its first bytes show that it is one |
 | The plain copy on a device that lost its index | The order has the size and time of the last 256 revisions. The path alone would drop a device's own unsent file, and even a short hash would let members test guesses |
 
 **Tests.** `TestAPurgedFileLeavesEveryDisk` searches every disk for the bytes, with a server and a device away during the purge. `TestPurgesKeepEveryCountExact`, `TestAnAbsentDeviceKeepsNothingOfAPurgedFile`,

@@ -226,5 +226,7 @@ func (a *Admin) Collect(ctx context.Context, grace time.Duration) (collect.Repor
 		}
 	}
 	report, err := a.Collector().Whole(ctx, grace)
-	return report.Plus(erased), err
+	report = report.Plus(erased)
+	report.Unerased = erased.Unreachable
+	return report, err
 }

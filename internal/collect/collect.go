@@ -72,6 +72,8 @@ type Report struct {
 	FreedBytes    uint64 `json:"freed_bytes"`
 	// Unreachable servers keep their garbage until a later collection.
 	Unreachable []string `json:"unreachable"`
+	// Unerased are those of them that may still have a purged file's bytes.
+	Unerased []string `json:"unerased,omitempty"`
 }
 
 // Whole expires what is due, examines every copy on every server, and rewrites

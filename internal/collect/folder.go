@@ -35,5 +35,5 @@ func (r *round) chosen(keys []wire.BlockKey) []wire.BlockKey {
 func (r Report) Plus(other Report) Report {
 	unreachable := append(append([]string{}, r.Unreachable...), other.Unreachable...)
 	slices.Sort(unreachable)
-	return Report{r.Examined + other.Examined, r.DeletedCopies + other.DeletedCopies, r.FreedBytes + other.FreedBytes, slices.Compact(unreachable)}
+	return Report{Examined: r.Examined + other.Examined, DeletedCopies: r.DeletedCopies + other.DeletedCopies, FreedBytes: r.FreedBytes + other.FreedBytes, Unreachable: slices.Compact(unreachable)}
 }

@@ -73,7 +73,7 @@ func TestAPurgedFileLeavesEveryDisk(t *testing.T) {
 	require.Contains(t, said, "shared/pay (conflict from dev2")
 	require.NotContains(t, said, "ballast")
 	require.Contains(t, bed.RunAdmin("audit", "--json").OK(), `done: purge \"shared/pay\"`)
-	require.Contains(t, bed.RunAdmin("gc", "--json").OK(), away)
+	require.Regexp(t, `(?s)"unreachable".*`+away+`.*"unerased".*`+away, bed.RunAdmin("gc", "--json").OK())
 
 	bed.Restart(away)
 	bed.AwaitReady(away)

@@ -31,7 +31,9 @@ func gcCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		warnUnreachable(cmd, report.Unreachable)
+		if warnUnreachable(cmd, report.Unreachable); len(report.Unerased) > 0 {
+			cmd.PrintErrf("A purged file's bytes may remain on %s. Run gc again once each is back, and upgraded.\n", strings.Join(report.Unerased, ", "))
+		}
 		if *asJSON {
 			return cliutil.PrintJSON(cmd.OutOrStdout(), report)
 		}

@@ -1,6 +1,7 @@
 package files_test
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -183,5 +184,21 @@ func TestAPurgeThatIsRepeatedLateReachesWhatARestoreSetAside(t *testing.T) {
 		b.wait()
 		require.Equal(t, []string{"half"}, b.quarantined())
 		require.Equal(t, tree{"first": "1", "pay": "new"}, b.tree())
+	})
+}
+
+func TestAPurgedDatabaseTakesItsJournalAlong(t *testing.T) {
+	inBubble(t, func(t *testing.T, s *servers) {
+		a := s.join("a")
+		a.write("pay", "SQLite format 3\x00 and its pages")
+		a.write("travel", "figures")
+		a.write("travel-journal", "work")
+		a.setHalfAside("travel-journal")
+		a.write("pay-journal", "\xd9\xd5\x05\xf9\x20\xa1\x63\xd7"+strings.Repeat("figures", 200))
+		s.purge(a.purgeOf("pay"))
+		s.purge(a.purgeOf("travel"))
+		a.wait()
+		require.Equal(t, tree{"travel-journal": "work"}, a.tree())
+		require.Equal(t, tree{"travel-journal": "half"}, a.keptAside())
 	})
 }

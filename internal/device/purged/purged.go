@@ -11,6 +11,7 @@ import (
 	"slices"
 	"time"
 
+	"vouch/internal/device/database"
 	"vouch/internal/device/index"
 	"vouch/internal/device/quarantine"
 	"vouch/internal/device/tree"
@@ -67,9 +68,27 @@ func (d doomed) add(f *tree.Folder, p *wire.Purge, isHere bool) {
 	}
 }
 
-func (d doomed) has(item quarantine.Item) bool {
-	until, named := d.until[item.Path]
-	return d.files[item.Source] || d.paths[item.Path] || named && !item.Time.After(until)
+func (d doomed) hasPath(path string, at time.Time) bool {
+	until, named := d.until[path]
+	return d.paths[path] || named && !at.After(until)
+}
+
+// drop takes a database's journals too, since they hold its pages.
+func (p Purger) drop(d doomed) error {
+	return p.Quarantine.DropAll(func(item quarantine.Item) bool {
+		owner, hasOwner := database.Owner(item.Path)
+		return d.files[item.Source] || d.hasPath(item.Path, item.Time) || hasOwner && d.hasPath(owner, item.Time) && p.isJournal(item)
+	})
+}
+
+func (p Purger) isJournal(item quarantine.Item) bool {
+	kept, err := p.Quarantine.Open(item.ID)
+	if err != nil {
+		return false
+	}
+	defer kept.Close()
+	alone := map[string]*database.File{item.Path: {Bytes: kept, Size: item.Size}}
+	return database.Directory(func(name string) *database.File { return alone[name] }).IsCompanion(item.Path)
 }
 
 // Take runs unlocked, before the cursor passes the purges, so that a crash only has it done again.
@@ -93,7 +112,7 @@ func (p Purger) Take(folder uint64, purges []*wire.Purge) error {
 			p.remember(f, purge)
 		}
 	})
-	return errors.Join(p.Core.FinishErrands(), p.Quarantine.DropAll(d.has))
+	return errors.Join(p.Core.FinishErrands(), p.drop(d))
 }
 
 func sumOf(within []byte) uint64 {
@@ -125,7 +144,7 @@ func (p Purger) Rebuilt(f *tree.Folder) error {
 	if len(d.files) == 0 {
 		return nil
 	}
-	return p.Quarantine.DropAll(d.has)
+	return p.drop(d)
 }
 
 func (p Purger) heard(prefix []byte) (purges []*wire.Purge) {
