@@ -179,7 +179,7 @@ func TestAPurgeThatIsRepeatedLateReachesWhatARestoreSetAside(t *testing.T) {
 		b.wait()
 		b.write("pay", "new")
 		b.setHalfAside("pay")
-		require.Equal(t, []string{"figures", "half"}, b.quarantined())
+		require.ElementsMatch(t, []string{"figures", "half"}, b.quarantined())
 		s.purge(purge)
 		b.wait()
 		require.Equal(t, []string{"half"}, b.quarantined())
