@@ -14,3 +14,7 @@ Its bytes are then only in history and quarantine.
 **Chains and swaps.** After `mv b c; mv a b`, the source of `c` is queued as a save, and the deletion of `a` comes before that. So order says nothing. A discard now also takes along the file
 that had its bytes on the servers, if that is deleted or holds bytes that yet another has lost. Taking the last of two equal files undid an unrelated deletion, so it takes the first
 (`TestDiscardingOneOfAChainOfMovesTakesBackAllThatItNeeds`).
+
+**Names that a moved file took.** A second model renamed three files at random, over no other, and discarded one name: in 19 of 400 runs some content ended in no file. Any later op at a source's name had counted as
+a new file there. Now only new bytes keep a name, and a file that was merely moved there goes back too. That left 1 in 4,000: an equal copy at the old name merged with the file that had come back,
+and its later saves overwrote that. It now goes along (`TestDiscardingAnyOfRandomRenamesLeavesEachContentInAFile`).

@@ -11,6 +11,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"vouch/internal/device/files"
 	"vouch/internal/sim/faultdisk"
 	"vouch/internal/wire"
 )
@@ -148,7 +149,10 @@ func TestADiscardedOpIsToBeWithdrawnUntilTheServersHaveHeard(t *testing.T) {
 }
 
 func TestDiscardingOneOfAChainOfMovesTakesBackAllThatItNeeds(t *testing.T) {
-	for _, steps := range []string{"mv b c;mv a b", "mv c t;mv b c;mv t b", "mv b t;mv c b;mv t c", "mv c t;mv b c;mv a b;mv t a"} {
+	for _, steps := range []string{
+		"mv b c;mv a b", "mv c t;mv b c;mv t b", "mv b t;mv c b;mv t c", "mv c t;mv b c;mv a b;mv t a",
+		"mv b c;mv a b;s;mv b a", "mv c e;s;mv b d;mv e b;mv b c;s;mv d b;mv c d;mv b c;mv d b",
+	} {
 		t.Run(steps, func(t *testing.T) {
 			inBubble(t, func(t *testing.T, s *servers) {
 				sick, before := s.join("sick"), tree{"a": "a", "b": "b", "c": "c"}
@@ -165,4 +169,25 @@ func TestDiscardingOneOfAChainOfMovesTakesBackAllThatItNeeds(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestDiscardingAnyOfRandomRenamesLeavesEachContentInAFile(t *testing.T) {
+	eachOfSeeds(t, 100, func(t *testing.T, s *servers, random *rand.Rand) {
+		sick, before := s.join("sick"), []string{"a", "b", "c"}
+		for _, name := range before {
+			sick.write(name, name)
+		}
+		time.Sleep(time.Minute)
+		s.defers.Store(&wire.Deferral{Reason: wire.Braked})
+		name := func() string { return pick(random, "a", "b", "c", "d", "e") }
+		for range 30 {
+			if sick.tryRename(name(), name(), files.NoReplace) == nil {
+				time.Sleep(pick(random, 0, 0, 3*time.Second))
+			}
+		}
+		sick.wait()
+		sick.discardBraked("shared/" + name())
+		s.defers.Store(nil)
+		require.Subset(t, contents(requireSame(sick, s.join("colleague"))), before)
+	})
 }
