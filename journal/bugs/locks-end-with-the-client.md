@@ -5,7 +5,7 @@
 | | Cause | Fix |
 |---|---|---|
 | A directory | The kernel keeps that lock, on the dead mount's inode | `/proc/locks` still lists it, for hidden holders too. The next client takes the same lock on its own mount, and lets go when that line has gone |
-| A hidden holder | Its descriptors cannot be seen, and that counted as closed | Doubt keeps the lock: while the file's opener or a process from it runs, and the dead mount exists. An opener that asks again is taken to have closed |
+| A hidden holder | Its descriptors cannot be seen, and that counted as closed | The lock is kept while the file's opener has as many descriptors as when it took it, and the dead mount exists. Linux 6.2 and later show that number for any process. An opener that asks again is taken to have closed |
 
 Nobody may get in first. Until those locks are taken the root's attributes are not cached, and only the client is told them. Without that, a program that spun on the path won.
 In a container `/proc/locks` omits a lock whose taker has ended, as `flock 9` has, so descriptors' `fdinfo` is read there too.
@@ -14,9 +14,13 @@ In a container `/proc/locks` omits a lock whose taker has ended, as `flock 9` ha
 Keeping a hidden holder's lock while its *session* lives would shut a script out of its own next job.
 
 **Cost.** A start with a locked directory walks the tree, nearest first, until it finds that inode. Such a lock ends up to 200 ms late.
-A hidden program that closes its dead descriptor and carries on now keeps others out until it ends or locks the file again. That had been rejected before, and is the safer of the two errors.
 
-**Left.** A hidden daemon that was handed the descriptor, and has started a session of its own, loses its lock once the opener has gone. In a container, so does a hidden shell's `flock 9` on a directory.
+**Tried and undone.** Keeping a hidden holder's lock while it, or any process from it, runs. A program that closed its file and lived on kept everyone out, and so did a helper that never had the file.
+The last release freed both locks, so doubt now falls that way. For the same reason the count must be equal, not merely as high.
+
+**Left.** A count cannot tell which descriptor went. A hidden holder that has another number open loses its lock, as every one did before, and one that has closed the file and opened
+exactly one other keeps it (`TestOtherDescriptorsDoNotBearOnALockAfterARestart`, marked under `-as-user`). Only a kept connection would be exact.
+A hidden process that was handed the descriptor loses its lock once the opener has gone. In a container, so does a hidden shell's `flock 9` on a directory.
 A hidden program that locks a file twice, to exclude its own threads, gets the second lock after a restart.
 
 **Tests.** `TestALockOnADirectoryOutlastsTheClient`, `TestNobodyGetsALockedDirectoryAsTheClientStarts`, `TestALockOnAWholeFileOutlastsTheClient`, `TestAJobsLockEndsWithItThoughItsScriptGoesOn`,

@@ -213,14 +213,6 @@ func TestAChildKeepsOnlyTheReadLocksOfOpenFiles(t *testing.T) {
 	})
 }
 
-// endIfHidden is for a program that has closed a dead descriptor, which the client cannot see a hidden one do.
-func (s *session) endIfHidden() {
-	if testbed.AsUser() {
-		require.NoError(s.t, s.cmd.Process.Kill())
-		require.Error(s.t, s.cmd.Wait())
-	}
-}
-
 func TestAProgramTakesItsOwnLockAgainAfterARestart(t *testing.T) {
 	eachKindOfLock(t, func(t *testing.T, bed *testbed.Bed, kind string, first, _ *session) {
 		d := bed.Device(1)
@@ -258,6 +250,45 @@ func TestADaemonKeepsItsLockThroughARestart(t *testing.T) {
 	require.NoError(t, fault)
 }
 
+func TestAHelperThatNeverHadTheFileKeepsNoLockThroughARestart(t *testing.T) {
+	bed, a, _ := pair(t)
+	parent := startLocker(t, a)
+	sh(t, a, "touch f")
+	require.Equal(t, "ok", parent.take("flock", "f"))
+	helper, err := strconv.Atoi(parent.do(`import subprocess as s; print(s.Popen(["sleep", "inf"], stdout=s.DEVNULL, stderr=s.DEVNULL).pid)`))
+	require.NoError(t, err)
+	defer unix.Kill(helper, unix.SIGKILL) //nolint:errcheck // It cannot fail.
+	bed.Kill(a.Name)
+	bed.Restart(a.Name)
+	a.Wait()
+	require.NoError(t, parent.cmd.Process.Kill())
+	require.Error(t, parent.cmd.Wait())
+	require.Equal(t, "ok", startLocker(t, a).try("flock", "f"))
+}
+
+func TestOtherDescriptorsDoNotBearOnALockAfterARestart(t *testing.T) {
+	bed, a, _ := pair(t)
+	busy, done := startSession(t, a, "bash", "echo answered"), startSession(t, a, "bash", "echo answered")
+	busy.do("exec 9>taken; flock 9")
+	done.do("exec 9>free; flock 9")
+	bed.Kill(a.Name)
+	bed.Restart(a.Name)
+	a.Wait()
+	busy.do("exec 8</dev/null")
+	done.do("exec 9>&- 8</dev/null")
+	for _, want := range []string{"taken", "free"} {
+		var fault error
+		if sh(t, a, "flock -n "+want+" echo free || echo taken") != want {
+			fault = errors.New("the lock is not " + want)
+		}
+		if testbed.AsUser() { // Only the number of a hidden process's descriptors shows.
+			t.Run(want, func(t *testing.T) { known.Fails(t, "is not", fault) })
+		} else {
+			require.NoError(t, fault)
+		}
+	}
+}
+
 func TestAJobsLockEndsWithItThoughItsScriptGoesOn(t *testing.T) {
 	bed, a, _ := pair(t)
 	script, pipe := startSession(t, a, "bash", "echo answered"), filepath.Join(t.TempDir(), "pipe")
@@ -290,7 +321,6 @@ func TestALockOnAWholeFileOutlastsTheClient(t *testing.T) {
 		}
 		next.begin(fmt.Sprintf(`print(take(%q, rw("f"), wait=True))`, kind))
 		first.do("os.closerange(fd, fd+1)")
-		first.endIfHidden()
 		require.Equal(t, "ok", next.do(""))
 	})
 }
@@ -304,7 +334,6 @@ func TestAShellKeepsItsFlockThroughARestart(t *testing.T) {
 	a.Wait()
 	require.Equal(t, "taken", sh(t, a, "flock -n job echo free || echo taken"))
 	shell.do("exec 9>&-")
-	shell.endIfHidden()
 	require.Equal(t, "free", sh(t, a, "flock -n job echo free || echo taken"))
 }
 

@@ -12,7 +12,7 @@ import (
 
 // A lock on a whole file often guards something else, and its holder does not notice if the client stops. So each has an empty
 // file in shared memory, and the next client keeps it for as long as some process has the dead descriptor open.
-// If that is hidden, it is kept while the opener or a process from it runs, or until the opener asks for the lock again.
+// If that is hidden, it is kept while nothing suggests that the opener has closed it.
 // A lock on some bytes guards those, which can no longer be written through that descriptor.
 
 const (
@@ -28,7 +28,7 @@ func (s *locks) bequeath() {
 		for _, held := range s.table.Held(file) {
 			if t, known := s.tenants[held.Handle][held.Owner]; known && held.IsWhole() && s.memory != "" {
 				names = append(names, fmt.Sprintf(bequestName, file, held.Owner.ID, held.Owner.Flock, held.Mode, t.file.Device, t.file.Inode,
-					t.opener.Session, t.opener.Group, t.opener.Process, t.opener.Started))
+					t.opener.Session, t.opener.Descriptors, t.opener.Process, t.opener.Started))
 			}
 		}
 		for _, name := range names {
@@ -53,7 +53,7 @@ func (s *locks) inherit() {
 	for i, item := range left {
 		held, t := filelock.Lock{Last: math.MaxInt64}, tenancy{}
 		if n, _ := fmt.Sscanf(item.Name(), bequestName, &held.File, &held.Owner.ID, &held.Owner.Flock, &held.Mode, &t.file.Device, &t.file.Inode,
-			&t.opener.Session, &t.opener.Group, &t.opener.Process, &t.opener.Started); n < leastFields {
+			&t.opener.Session, &t.opener.Descriptors, &t.opener.Process, &t.opener.Started); n < leastFields {
 			continue
 		}
 		t.isOver = func(rival int) bool {

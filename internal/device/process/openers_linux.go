@@ -1,7 +1,6 @@
 package process
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -22,14 +21,17 @@ func IsTraceable(thread uint32) bool {
 
 // Opener is the process that opened a file, from which any others have their descriptors of it.
 type Opener struct {
-	Process, Group, Session int
-	Started                 uint64 // Zero if /proc does not list it.
+	Process, Session int
+	Started          uint64
+	Descriptors      int64 // How many it has, which a hidden process shows too. Zero if that is unknown, as before Linux 6.2.
 }
 
 // OpenerOf describes a running process.
 func OpenerOf(process int) Opener {
 	o := Opener{Process: process, Started: statOf(process).started}
-	o.Group, _ = unix.Getpgid(process)
+	if listing, err := os.Stat(fmt.Sprintf("/proc/%d/fd", process)); err == nil {
+		o.Descriptors = listing.Size()
+	}
 	o.Session, _ = unix.Getsid(process)
 	return o
 }
@@ -40,20 +42,17 @@ func statOf(process int) threadStat {
 	return stat
 }
 
-// StillHas reports whether a descriptor of a file is seen in any process, or could be in a hidden one from the opener.
-// An opener that wants the file again is taken to have closed it.
+// StillHas reports whether a descriptor of a file is seen in any process. A hidden opener is taken
+// to have it while it has as many descriptors as it had, unless it wants the file again.
 func (o Opener) StillHas(file File, wantedBy int) bool {
-	trusts := wantedBy != o.Process && o.Process > 0
-	if trusts && o.Started == 0 && OpenerOf(o.Process) == o {
-		return true
-	}
+	unchanged := wantedBy != o.Process && o.Descriptors > 0 && OpenerOf(o.Process) == o
 	var others []int // Looked at last, since they are many.
 	all, _ := filepath.Glob("/proc/[0-9]*")
 	for _, directory := range all {
 		id, _ := strconv.Atoi(strings.TrimPrefix(directory, "/proc/"))
 		if session, _ := unix.Getsid(id); session != o.Session && id != o.Process {
 			others = append(others, id)
-		} else if has, sure := HasOpen(uint32(id), file); has || !sure && trusts && o.mayHaveBegun(id) {
+		} else if has, sure := HasOpen(uint32(id), file); has || !sure && id == o.Process && unchanged {
 			return true
 		}
 	}
@@ -61,17 +60,4 @@ func (o Opener) StillHas(file File, wantedBy int) bool {
 		has, _ := HasOpen(uint32(id), file)
 		return has
 	})
-}
-
-// mayHaveBegun reports whether a process is the opener, or may descend from it. An orphan may, if it is in the opener's group.
-func (o Opener) mayHaveBegun(process int) bool {
-	for {
-		stat := statOf(process)
-		if age := cmp.Or(cmp.Compare(stat.started, o.Started), cmp.Compare(process, o.Process)); age <= 0 {
-			return age == 0
-		} else if session, _ := unix.Getsid(int(stat.parent)); session != o.Session || stat.parent <= 1 {
-			return int(stat.group) == o.Group
-		}
-		process = int(stat.parent)
-	}
 }
