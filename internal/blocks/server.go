@@ -156,6 +156,7 @@ func (s *Server) runSession(ctx context.Context) (err error) {
 	current.users.Go(func() { s.scrub(ctx, store) })
 	current.users.Go(func() { s.collect(ctx, store, repairer) })
 	current.users.Go(func() { s.reclaimMended(ctx, store) })
+	current.users.Go(func() { s.reclaimReserve(ctx, store) })
 	current.users.Go(func() { s.flush(ctx, store) })
 	current.users.Go(func() { s.renewFilter(ctx, store) })
 	current.users.Go(func() { s.followMissing(ctx, store, &current.missing) })

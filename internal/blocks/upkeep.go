@@ -21,6 +21,7 @@ const (
 	eagerDeadShare   = 0.02
 	// mendedDeadShare is under what replacing one large block leaves in a pack.
 	mendedDeadShare = 0.01
+	reclaimLull     = 3 * time.Second
 	// flushEvery bounds the replay after a crash when blocks are few and large.
 	flushEvery = 30 * time.Second
 	// patrolBlocks goes round 100 million blocks in eleven days.
@@ -84,13 +85,35 @@ func (s *Server) collect(ctx context.Context, store *pack.Store, repairer *repai
 func (s *Server) reclaimDue(ctx context.Context, store *pack.Store) error {
 	for last := store.LastPack(); ; {
 		share := routineDeadShare
-		if inReserve, _ := s.reserve.State(diskOf(store)); inReserve {
+		if s.inReserve(store) {
 			share = eagerDeadShare
 		}
 		if _, found, err := store.Reclaim(ctx, share, last); !found || err != nil {
 			return err
 		}
 	}
+}
+
+func (s *Server) inReserve(store *pack.Store) bool {
+	is, _ := s.reserve.State(diskOf(store))
+	return is
+}
+
+// reclaimReserve ends rationing without waiting for a collection, as when a stand-in has handed its copies back.
+// It waits for a lull in the dropping, or a pack would be rewritten for each fiftieth of it.
+func (s *Server) reclaimReserve(ctx context.Context, store *pack.Store) {
+	var last, tried uint64 // Dead bytes: at the last look, and when rewriting last left it in the reserve.
+	s.every(ctx, reclaimLull, "making room in the reserve", func() (err error) {
+		usage := store.Usage()
+		dead := usage.StoredBytes - usage.LiveBytes
+		if dead == last && dead != tried && s.inReserve(store) {
+			if err = s.reclaimDue(ctx, store); s.inReserve(store) {
+				tried = dead
+			}
+		}
+		last = dead
+		return err
+	})
 }
 
 // reclaimMended gives back the room that replacing bad copies has taken on a full disk, once repair has run out of it.

@@ -101,3 +101,23 @@ func TestAFetchKeepsToTheLimit(t *testing.T) {
 		return nil
 	})
 }
+
+func TestStandInsLeaveTheirReservesOnceAServerIsBack(t *testing.T) {
+	t.Parallel()
+	const kept = 64<<20 + 128<<20 // For rewriting, and the reserve.
+	var disks []*cramped
+	c := startCluster(t, 4, func(cfg *Config) {
+		d := &cramped{FS: cfg.FS}
+		cfg.FS, cfg.CollectEvery, disks = d, time.Hour, append(disks, d)
+	})
+	c.nodes[3].stop()
+	blocks := c.save(60, 500_000)
+	c.eventually("three copies", c.copiesOf(blocks, 3))
+	for _, d := range disks[:3] {
+		d.size.Store(d.used() + kept - 1<<20)
+	}
+	inReserve := func(status *wire.BlockStatusReply) uint64 { return map[bool]uint64{true: 1}[status.GetInReserve()] }
+	require.NoError(t, c.sums(inReserve, 3, 3)())
+	c.start(c.nodes[3])
+	c.eventually("the room comes back", c.sums(inReserve, 0, 0))
+}
