@@ -121,7 +121,9 @@ func outcomeOf(queue []*entry.Queued, stored func(id uint64) *wire.Content) outc
 			o.lostBy[entry.KeyOf(had)] = q.Entry
 		}
 	}
-	maps.DeleteFunc(o.holds, func(id uint64, content *wire.Content) bool { return !o.made[id] && entry.SameContent(stored(id), content) })
+	maps.DeleteFunc(o.holds, func(id uint64, content *wire.Content) bool {
+		return !o.made[id] && entry.SameContent(stored(id), content)
+	})
 	return o
 }
 
