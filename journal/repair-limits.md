@@ -24,6 +24,9 @@ A block that no server will take was put on the list of every server, which is a
 | A longer `replace_after` | It only delays the same end |
 | Stopping well short of the reserve | It leaves blocks at two copies beside free room. The price of the choice is that new saves are rationed at once |
 
+A stand-in that had handed its copies back stayed in its reserve until the next collection rewrote its packs, up to five minutes later. It now rewrites them after a lull of 3 s in the dropping
+(`TestStandInsLeaveTheirReservesOnceAServerIsBack`).
+
 ## Bandwidth
 
 The fetching server pays for a whole block before each fetch, and gets the change back. Charging afterwards would let 16 blocks through at once, which is a minute's worth at 1 MiB/s.

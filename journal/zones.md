@@ -25,9 +25,9 @@ Counting zones was not enough. Three things would each have stalled a save for 3
 
 - Two quick answers from one zone filled the poll's width. It now keeps a question open outside that zone.
 - The one hedge could go to the silent zone again. It now adds a zone that has no open question. `TestAPollOutlastsAnyOneZoneInAnyOrder` plays 3,000 orders.
+- A reused block was copied rather than waited for only if *one* server was silent. Now one zone may be.
 
 With twelve servers in three zones and ten saves a second, the slowest save took 0.14 s when a zone was killed, 2.2 s when it was paused and 4.5 s when it was cut off. That is one run each, on a busy machine.
-- A reused block was copied rather than waited for only if *one* server was silent. Now one zone may be.
 
 ## A slow link
 
@@ -41,6 +41,12 @@ The link must now carry each block before its acknowledgment. For those 60 MiB i
 | The same, with a hedge only after 3 s of silence. **Chosen** | 96, 92, 107 |
 
 The first blocks still go twice, before the crawl is known.
+
+## What a second model found
+
+- Placing metadata took all servers that name no zone for one zone, unlike everything else. With two in zone a and two in none, 9 of 17 groups had a majority in a. Under control format 4 each is its own;
+  an existing cluster's groups move at the next change of its map.
+- Nothing warned of fewer than three metadata servers, or of gateways that are all in one zone.
 
 ## Left
 

@@ -2,6 +2,7 @@ package cluster
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -11,10 +12,11 @@ import (
 	"vouch/internal/wire"
 )
 
+// planIn has a server in the zone of each letter. A dash names none.
 func planIn(metas, blocks string) (p Plan) {
 	for role, zones := range map[identity.Role]string{identity.Meta: metas, identity.Block: blocks} {
 		for i, zone := range zones {
-			p.Servers = append(p.Servers, ServerPlan{Name: fmt.Sprint(role, i+1), Role: role, Address: fmt.Sprint("127.0.0.1:", len(p.Servers)+1), Zone: string(zone)})
+			p.Servers = append(p.Servers, ServerPlan{Name: fmt.Sprint(role, i+1), Role: role, Address: fmt.Sprint("127.0.0.1:", len(p.Servers)+1), Zone: strings.Trim(string(zone), "-")})
 		}
 	}
 	return p
@@ -24,6 +26,19 @@ func TestAPlanWarnsOfSharedZones(t *testing.T) {
 	require.Empty(t, planIn("abc", "aabbcc").Warnings())
 	require.Empty(t, planIn("aabc", "abc").Warnings(), "no group is on both")
 	require.Contains(t, planIn("aab", "abc").Warnings()[0], `meta1, meta2 share zone "a"`)
+	for _, metas := range []string{"aaabc", "aabbc", "aaaabc", "aa--", "aaa---", "aab-", "-----"} {
+		require.Empty(t, planIn(metas, "abc").Warnings(), metas)
+	}
+}
+
+func TestAPlanWarnsOfARoleThatOneZoneCanStop(t *testing.T) {
+	require.Empty(t, planIn("-", "---").Warnings(), "it names no zone")
+	require.Contains(t, strings.Join(planIn("ab", "abc").Warnings(), ""), "zones that have metadata servers: 2.")
+	p := planIn("abc", "abc")
+	for i, zone := range []string{"a", "a", "b"} {
+		p.Servers = append(p.Servers, ServerPlan{Name: fmt.Sprint("gateway", i), Role: identity.Gateway, Address: fmt.Sprint("127.0.0.1:", 100+i), Zone: zone})
+		require.Equal(t, zone == "a", strings.Contains(strings.Join(p.Warnings(), ""), `every gateway is in zone "a"`))
+	}
 }
 
 func TestADrainIntoOneZoneIsRefused(t *testing.T) {

@@ -23,6 +23,21 @@ func ZoneWarnings(m *wire.ClusterMap) []string {
 	if zones := placement.CountZones(layout.Servers); !layout.Zoned() && zones < len(layout.Servers) {
 		warnings = append(warnings, fmt.Sprintf("zones that have block servers: %d. With fewer than %d, every copy of a save can be in one", zones, placement.ZonesToOutlast))
 	}
+	return append(warnings, narrowRoles(m)...)
+}
+
+// narrowRoles describes the roles that the loss of one named zone would stop, though no group has two servers there.
+func narrowRoles(m *wire.ClusterMap) (warnings []string) {
+	roles := map[string][]*wire.Server{}
+	for _, server := range m.GetServers() {
+		roles[server.Role] = append(roles[server.Role], server)
+	}
+	if metas := roles["meta"]; len(metas) < placement.ZonesToOutlast && slices.ContainsFunc(metas, func(s *wire.Server) bool { return s.Zone != "" }) {
+		warnings = append(warnings, fmt.Sprintf("zones that have metadata servers: %d. With fewer than %d, the loss of one stops the cluster", placement.CountZones(metas), placement.ZonesToOutlast))
+	}
+	if gateways := roles["gateway"]; placement.CountZones(gateways) == 1 && gateways[0].Zone != "" {
+		warnings = append(warnings, fmt.Sprintf("every gateway is in zone %q, so its loss would cut off all devices", gateways[0].Zone))
+	}
 	return warnings
 }
 
@@ -57,6 +72,7 @@ func (r *Report) judgeZones(f Facts) {
 		r.Warnings = append(r.Warnings, ZoneWarnings(f.Map)...)
 		return
 	}
+	r.Warnings = append(r.Warnings, narrowRoles(f.Map)...)
 	groups, messages := huddledGroups(f.Map)
 	r.Counts[OneZoneGroups] = Exactly(groups)
 	for _, message := range messages {

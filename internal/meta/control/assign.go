@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"vouch/internal/identity"
+	"vouch/internal/meta/formats"
 	"vouch/internal/wire"
 )
 
@@ -37,7 +38,7 @@ func Found(servers []*wire.Server, shards int) (*wire.ClusterMap, error) {
 	for id := range uint32(shards + 1) {
 		m.Groups = append(m.Groups, &wire.Group{Id: id})
 	}
-	if m.Groups, err = Assign(m.Servers, m.Groups, replicasFor(m.Servers)); err != nil {
+	if m.Groups, err = Assign(m.Servers, m.Groups, replicasFor(m.Servers), formats.Control); err != nil {
 		return nil, err
 	}
 	return m, nil
@@ -93,10 +94,15 @@ func activeZones(servers []*wire.Server) map[string]string {
 
 // Assign places each group on size active metadata servers: in as many zones
 // as possible, then evenly, and otherwise where it already is.
-func Assign(servers []*wire.Server, groups []*wire.Group, size int) ([]*wire.Group, error) {
+func Assign(servers []*wire.Server, groups []*wire.Group, size int, format uint32) ([]*wire.Group, error) {
 	a := assignment{zones: activeZones(servers), load: map[string]int{}}
 	if len(a.zones) < size {
 		return nil, fmt.Errorf("that leaves %d active metadata servers, and each group needs %d: add one first", len(a.zones), size)
+	}
+	for name, zone := range a.zones {
+		if zone == "" && format >= formats.OwnZones {
+			a.zones[name] = "\x00" + name
+		}
 	}
 	assigned := make([]*wire.Group, len(groups))
 	for i, group := range groups {

@@ -124,7 +124,7 @@ func (e *edit) reassign() error {
 	if e.command.Format >= formats.Upkeep && size < Replicas { // Until then it may shrink too, so that adding a server can be undone.
 		size = replicasFor(e.Map.Servers)
 	}
-	groups, err := Assign(e.Map.Servers, e.Map.Groups, size)
+	groups, err := Assign(e.Map.Servers, e.Map.Groups, size, e.command.Format)
 	if err != nil {
 		return invalid(err)
 	}

@@ -201,7 +201,7 @@ func TestGroupsSpreadOverZonesAndMoveLittle(t *testing.T) {
 			} else {
 				servers = append(servers, changed)
 			}
-			next, err := Assign(servers, groups, 3)
+			next, err := Assign(servers, groups, 3, formats.Control)
 			require.NoError(t, err)
 			zones, load, moves, involved := activeZones(servers), map[string]map[string]int{}, 0, 0
 			for name, zone := range zones {

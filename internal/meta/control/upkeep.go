@@ -39,7 +39,7 @@ func (m *machine) replicate() {
 		return
 	}
 	size := replicasFor(clusterMap.Servers)
-	clusterMap.Groups, _ = Assign(clusterMap.Servers, clusterMap.Groups, size) // There are that many servers.
+	clusterMap.Groups, _ = Assign(clusterMap.Servers, clusterMap.Groups, size, m.command.Format) // There are that many servers.
 	clusterMap.Version++
 	m.Map = clusterMap
 	kv.Save(m.tx, kv.Table(mapTag), m.Map)

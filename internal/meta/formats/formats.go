@@ -63,4 +63,5 @@ const (
 	Decisions    = 4 // Administrators' decisions are logged, for copies that outlast the cluster.
 	OwnRollbacks = 4 // A group that finds itself rolled back raises the alarm.
 	HeldFiles    = 4
+	OwnZones     = 4 // A metadata server that names no zone is in one of its own.
 )
