@@ -16,7 +16,7 @@ A deletion that finds one stores that in the index, in its own transaction, and 
 
 **A wrong first try.** A copy that had arrived, and that a colleague then edited, looked lost, so the original could not be deleted for an hour. Arrival is now recorded once.
 
-**A second look** found four more faults, all where the copy is slow or stuck.
+**A second look** found five more faults, all where the copy is slow or stuck.
 
 | Fault | Fix |
 |---|---|
@@ -24,6 +24,7 @@ A deletion that finds one stores that in the index, in its own transaction, and 
 | After a restart, a new file at the name replaced the original | The index keeps that a rename named it |
 | The mover saw no colleague's edit of the original, nor a new file in its directory | A deletion that the servers would drop is abandoned |
 | Such an edit cut a parked deletion from its entry, which stopped the folder until a restart | It is released then |
+| After a restore the deletion was sent again at once, even if the copy had been evicted and so was lost | The index keeps each move's copy for 90 days, and the deletion is parked again. Matching by content would not tell a lost copy from none. If a colleague had deleted the copy, the original comes back |
 
 **Result.** 12 of 12 files. With `mv`, `shutil.move`, `rsync` and `cp; rm`, 600 of a colleague's files each moved with none braked.
 

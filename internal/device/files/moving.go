@@ -10,7 +10,7 @@ import (
 	"vouch/internal/wire"
 )
 
-const movingTable table = 'V' // See moving.Moves.
+const movingTable, movedTable table = 'V', 'T' // See moving.Moves.
 
 type moves = moving.Folder
 
@@ -18,15 +18,24 @@ type moves = moving.Folder
 type forMoves struct{ view }
 
 func (c *Core) moves() moving.Moves {
-	return moving.Moves{Core: forMoves{view{c}}, Index: c.index, Table: tree.Table(movingTable), Device: c.cfg.Device, Now: c.cfg.Stopwatch}
+	return moving.Moves{
+		Core: forMoves{view{c}}, Index: c.index, Table: tree.Table(movingTable), Ended: tree.Table(movedTable),
+		Device: c.cfg.Device, Clock: c.cfg.Clock, Stopwatch: c.cfg.Stopwatch,
+	}
 }
 
 func (v forMoves) State(f *tree.Folder) *moving.Folder { return &ownFolder(f).moves }
 func (v forMoves) Original(k tree.Key) tree.File       { return v.c.crossedFrom(v.file(k)).view() }
 func (v forMoves) IsRuledOut(k tree.Key) bool          { return v.c.isIgnoredNow(v.file(k)) }
 func (v forMoves) HasOps(f *tree.Folder) bool          { return len(ownFolder(f).queue.Ops) > 0 }
+func (v forMoves) IsInDoubt(f *tree.Folder) bool       { return f.Member && ownFolder(f).queue.Held }
 func (v forMoves) Revisit(k tree.Key)                  { v.c.revisit(v.file(k)) }
 func (v forMoves) WantReview()                         { v.c.attend.raise() }
+
+func (v forMoves) WasDeletedHere(k tree.Key) bool {
+	_, was := v.c.workOn(ownKey(k)).Ops.Last(wire.Op_DELETE)
+	return was
+}
 
 func (v forMoves) HasParked(f *tree.Folder) bool {
 	return slices.ContainsFunc(ownFolder(f).queue.Ops, func(o *op) bool { return o.State == outbox.Parked })

@@ -2,7 +2,6 @@ package files_test
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"sync"
 	"sync/atomic"
@@ -15,7 +14,6 @@ import (
 
 	"vouch/internal/device/files"
 	"vouch/internal/meta/folder"
-	"vouch/internal/testbed/known"
 	"vouch/internal/wire"
 )
 
@@ -39,16 +37,21 @@ func (s *servers) moverOf(names ...string) (_ *mover, colleague *member) {
 	return m, colleague
 }
 
+func (m *mover) setFolders(inArchive wire.Permission) {
+	s := m.servers
+	m.SetFolders([]*wire.Grant{
+		{Folder: &wire.Folder{Id: folderID, Name: "shared"}, Permission: wire.Permission_WRITE, Restored: s.restored},
+		{Folder: &wire.Folder{Id: archiveID, Name: "archive"}, Permission: inArchive, Restored: s.restored},
+	})
+}
+
 func (m *mover) connectToBoth(inArchive wire.Permission) {
 	s, core := m.servers, m.Core
 	ctx, cancel := context.WithCancel(context.Background())
 	var loops sync.WaitGroup
 	m.online.Store(true)
 	m.hangUp = func() { cancel(); loops.Wait() }
-	core.SetFolders([]*wire.Grant{
-		{Folder: &wire.Folder{Id: folderID, Name: "shared"}, Permission: wire.Permission_WRITE, Restored: s.restored},
-		{Folder: &wire.Folder{Id: archiveID, Name: "archive"}, Permission: inArchive, Restored: s.restored},
-	})
+	m.setFolders(inArchive)
 	core.SetConnected(true)
 	require.NoError(m.t, core.LearnSnapshot(archiveID, func([]byte) (*wire.SnapshotReply, error) {
 		return folder.Snapshot(s.meta.View(), &wire.SnapshotRequest{Folder: archiveID})
@@ -318,12 +321,16 @@ func TestAFolderGoesOnAfterAColleagueEditsAMovedFileWhoseNameWasTaken(t *testing
 }
 
 // moveAndRestore has the servers lose both halves of a move.
-func (m *mover) moveAndRestore(colleague *member) {
+func (m *mover) moveAndRestore(colleague *member, meanwhile ...func()) {
 	s := m.servers
 	restore := s.backUp()
 	m.archiveIsOpen.Store(true)
 	m.copyJob(true)
 	settle(m.member, colleague)
+	for _, do := range meanwhile {
+		do()
+		m.wait()
+	}
 	m.disconnect()
 	colleague.disconnect()
 	restore()
@@ -346,16 +353,30 @@ func TestAMoveThatIsSentAgainAfterARestoreDoesNotTripTheBrake(t *testing.T) {
 }
 
 func TestADeletionThatIsSentAgainAfterARestoreWaitsForItsCopy(t *testing.T) {
-	var fault error
-	inBubble(t, func(_ *testing.T, s *servers) {
-		m, colleague := s.moverOf("a1")
-		m.moveAndRestore(colleague)
-		m.archiveIsOpen.Store(false)
-		m.connectToBoth(wire.Permission_WRITE)
-		colleague.connect()
-		if time.Sleep(time.Minute); len(colleague.tree()) == 0 {
-			fault = errors.New("it is in neither folder")
-		}
-	})
-	known.Fails(t, "it is in neither folder", fault)
+	for _, first := range []string{"copy", "original"} {
+		t.Run(first, func(t *testing.T) {
+			inBubble(t, func(t *testing.T, s *servers) {
+				m, colleague := s.moverOf("a1", "b2", "c3")
+				m.moveAndRestore(colleague, func() {
+					require.NoError(t, m.in("../archive/job/b2", func(in files.Node, name string) error { return m.Unlink(m.pid(), in, name) }))
+				}, func() {
+					_, err := m.Evict("archive/job/c3", nil)
+					require.NoError(t, err)
+				})
+				if first == "original" {
+					m.setFolders(wire.Permission_WRITE)
+					require.NoError(t, m.snapshot(m.Core))
+				}
+				m.archiveIsOpen.Store(false)
+				m.connectToBoth(wire.Permission_WRITE)
+				colleague.connect()
+				time.Sleep(time.Minute)
+				require.Equal(t, "1", colleague.read("job/a1"))
+				m.archiveIsOpen.Store(true)
+				settle(m.member, colleague)
+				require.Equal(t, []string{"job/c3"}, colleague.names("job"), "only the servers had that one's copy")
+				require.Equal(t, "3", m.read("job/c3"))
+			})
+		})
+	}
 }

@@ -10,6 +10,7 @@ import (
 
 	"vouch/internal/device/acked"
 	"vouch/internal/device/entry"
+	"vouch/internal/device/outbox"
 	"vouch/internal/device/resend"
 	"vouch/internal/rpc"
 	"vouch/internal/wire"
@@ -67,6 +68,7 @@ func (c *Core) maker(k key, revision *wire.Revision) *entry.Queued {
 }
 
 func (c *Core) forgetOldWork() {
+	c.moves().ForgetEnded(c.cfg.Clock().Add(-workMemory))
 	for start := workTable.key(); start != nil; {
 		c.locked(func() {
 			var old [][]byte
@@ -120,6 +122,7 @@ func (c *Core) historyConfirmed(f *folder) {
 		c.index.Put(restoreTable.in(f), encodeCount(f.restored))
 		c.outbox.Sendable.Raise()
 		c.outbox.Uploadable.Raise()
+		c.attend.raise()
 		c.announceChange()
 	}
 }
@@ -355,7 +358,9 @@ func (c *Core) queueStep(f *folder, across crossing, step resend.Step) {
 		queued.Bytes = &entry.Stored{Body: e.Saved.Body, Partial: e.Saved.Partial, Version: e.Saved.Version}
 	}
 	k, versionControl := key{f, queued.Entry}, step.Op.VersionControl
-	c.push(f, queued, 0)
+	if c.push(f, queued, 0); step.Op.Moved && c.moves().Resume(k.shared()) {
+		c.queued[k][len(c.queued[k])-1].State = outbox.Parked
+	}
 	if step.TimeNs != 0 { // It keeps its time, by which rewinds and the brake go.
 		step.Op.SavedNs, step.Op.ContactNs = min(c.now(), c.now()-cmp.Or(c.cfg.Contact(), c.now())+step.TimeNs), 0
 	}

@@ -22,7 +22,7 @@ type Ops struct {
 
 // Core is what Moves asks of the file system, which is locked.
 type Core interface {
-	tree.Reader
+	tree.Tree
 	State(*tree.Folder) *Folder
 	// Original returns the entry whose rename to this one's place has failed, if any.
 	Original(copied tree.Key) tree.File
@@ -34,6 +34,9 @@ type Core interface {
 	HasParked(*tree.Folder) bool
 	// IsStopped reports that the servers refuse a folder's changes for now.
 	IsStopped(*tree.Folder) bool
+	// IsInDoubt reports a folder of which the servers may have lost something, as yet unknown. Review follows its end.
+	IsInDoubt(*tree.Folder) bool
+	WasDeletedHere(tree.Key) bool
 	Revisit(tree.Key)
 	// Release sends a parked deletion.
 	Release(tree.Key, Fate)
@@ -47,10 +50,11 @@ type Core interface {
 
 // Folder is what one remembers. The zero value is empty.
 type Folder struct {
-	saves     Saves
-	waiters   map[uint64][]tree.Key // The deletions that wait for each copy here.
-	parked    []tree.Key            // Those of them that may hold up their own folders.
-	isBlocked bool                  // One of its own is parked, and would stay so.
+	saves      Saves
+	waiters    map[uint64][]tree.Key // The deletions that wait for each copy here.
+	parked     []tree.Key            // Those of them that may hold up their own folders.
+	wasInDoubt bool                  // When one of those was parked.
+	isBlocked  bool                  // One of its own is parked, and would stay so.
 }
 
 // Moves follows each move from its copy to its deletion. Its methods need the core locked.
@@ -58,17 +62,20 @@ type Folder struct {
 // A deletion waits outside its folder's queue, so that the folder goes on. Once its name is needed it is
 // queued and parked, but only while the copy is leaving. Otherwise the original steps aside to another name.
 type Moves struct {
-	Core   Core
-	Index  *index.Index
-	Table  tree.Table // folder, original → record
-	Device string
-	Now    func() time.Time
+	Core             Core
+	Index            *index.Index
+	Table            tree.Table // folder, original → record
+	Ended            tree.Table // The same, once the deletion has left: a restore may undo the move.
+	Device           string
+	Clock, Stopwatch func() time.Time
 }
 
 // record is stored big-endian.
 type record struct {
-	Folder, Copy uint64 // The copy's id is zero once that has arrived.
-	ByRename     bool   // A failed rename named the original, and not just its content.
+	Folder, Copy uint64
+	IsResumed    bool
+	ArrivedNs    int64 // Zero until it has.
+	ByRename     bool  // A failed rename named the original, and not just its content.
 }
 
 func isDir(e tree.File) bool { return e.Kind == wire.Kind_DIRECTORY }
@@ -87,11 +94,15 @@ func decode(value []byte) (r record, sound bool) {
 }
 
 func (m Moves) remember(original tree.File, r record) {
-	if m.fateOf(r, original) == Arrived {
-		r.Copy = 0
+	if r.ArrivedNs == 0 && m.fateOf(r, original) == Arrived {
+		r.ArrivedNs = m.Clock().UnixNano()
 	}
+	m.put(m.Table, original.Key, r)
+}
+
+func (m Moves) put(table tree.Table, original tree.Key, r record) {
 	value, _ := binary.Append(nil, binary.BigEndian, r) // Cannot fail: its size is fixed.
-	m.Index.Put(m.Table.In(original.Folder, original.ID), value)
+	m.Index.Put(table.In(original.Folder, original.ID), value)
 }
 
 func (m Moves) forget(original tree.Key) { m.Index.Delete(m.Table.In(original.Folder, original.ID)) }
@@ -112,7 +123,7 @@ func (m Moves) find(e tree.File) record {
 	}
 	for _, mark := range marks {
 		for _, f := range folders {
-			r := record{f.Id, m.Core.State(f).saves.Find(mark), mark == e.ID}
+			r := record{Folder: f.Id, Copy: m.Core.State(f).saves.Find(mark), ByRename: mark == e.ID}
 			if f != e.Folder && r.Copy != 0 && m.Core.Get(f.Key(r.Copy)).Exists() && m.fateOf(r, e) != Lost {
 				m.remember(e, r)
 				return r
@@ -124,10 +135,13 @@ func (m Moves) find(e tree.File) record {
 
 func (m Moves) fateOf(r record, original tree.File) Fate {
 	k := m.keyOf(r)
-	if k.Folder == nil {
+	switch {
+	case k.Folder == nil:
 		return Unwanted
-	} else if k.ID == 0 {
+	case r.ArrivedNs != 0:
 		return Arrived
+	case r.IsResumed && m.Core.IsInDoubt(k.Folder):
+		return Leaving
 	}
 	facts := Copy{Queued: m.Core.Ops(k).Saves}
 	if e := m.Core.Get(k); e.Exists() {
@@ -185,6 +199,30 @@ func (m Moves) Parks(k tree.Key) bool {
 	return found && m.Core.Get(k).Entry != nil
 }
 
+// Resume runs as a deletion that the servers have lost is queued again. It reports whether that is parked, since they may have lost the copy too.
+func (m Moves) Resume(original tree.Key) bool {
+	r, found := decode(m.Index.Get(m.Ended.In(original.Folder, original.ID)))
+	if copied := m.keyOf(r); !found || copied.Folder == nil || m.Core.WasDeletedHere(copied) {
+		return false
+	}
+	r.ArrivedNs, r.IsResumed = 0, true
+	m.put(m.Table, original, r)
+	return true
+}
+
+// ForgetEnded forgets the moves that ended before a time. The core is not locked.
+func (m Moves) ForgetEnded(before time.Time) {
+	var old [][]byte
+	m.Core.Locked(func() {
+		for row, value := range m.Index.From(m.Ended.Key(), m.Ended.Key()) {
+			if r, _ := decode(value); r.ArrivedNs < before.UnixNano() {
+				old = append(old, bytes.Clone(row))
+			}
+		}
+	})
+	tree.InChunks(m.Core, old, m.Index.Delete)
+}
+
 // Changed follows each change to an entry, which may be either end of a move.
 func (m Moves) Changed(e tree.File) {
 	if len(m.Core.Folders()) < 2 {
@@ -227,7 +265,7 @@ func (m Moves) KeepDirectory(k tree.Key) {
 func (m Moves) noteSave(e tree.File) {
 	f := m.Core.State(e.Folder)
 	if !m.Core.HasOps(e.Folder) {
-		f.saves.Age(m.Now())
+		f.saves.Age(m.Stopwatch())
 	}
 	if original := m.Core.Original(e.Key); original.Entry != nil {
 		f.saves.Note(original.ID, e.ID)
@@ -255,7 +293,10 @@ func (m Moves) unpark(e tree.File, position uint64) {
 	r := m.find(e)
 	fate, copied := m.fateOf(r, e), m.keyOf(r)
 	if !fate.Waits() || !e.Alive() {
-		m.forget(e.Key)
+		if m.forget(e.Key); fate == Arrived && !isDir(e) {
+			r.ArrivedNs = m.Clock().UnixNano()
+			m.put(m.Ended, e.Key, r)
+		}
 		m.Core.Release(e.Key, fate)
 		return
 	}
@@ -266,7 +307,7 @@ func (m Moves) unpark(e tree.File, position uint64) {
 		m.Core.WantReview()
 	} else {
 		f := m.Core.State(copied.Folder)
-		f.parked = append(f.parked, e.Key)
+		f.parked, f.wasInDoubt = append(f.parked, e.Key), f.wasInDoubt || m.Core.IsInDoubt(copied.Folder)
 	}
 }
 
@@ -274,11 +315,11 @@ func (m Moves) unpark(e tree.File, position uint64) {
 func (m Moves) Review() {
 	for _, folder := range m.Core.Folders() {
 		f := m.Core.State(folder)
-		if len(f.parked) > 0 && m.Core.IsStopped(folder) {
+		if m.Core.IsStopped(folder) || f.wasInDoubt && !m.Core.IsInDoubt(folder) {
 			for _, k := range f.parked {
 				m.Core.Revisit(k)
 			}
-			f.parked = nil
+			f.parked, f.wasInDoubt = nil, false
 		}
 		if f.isBlocked {
 			f.isBlocked = false
