@@ -179,6 +179,7 @@ func (c *Core) copyFor(e *file, parent []byte, lost bool) *file {
 	case copied == nil, copied.Draft != nil || copied.Unsent != nil || copied.AttributesUnsent || copied.Vacated() || copied.Link != 0 || c.inUse(copied):
 		return nil
 	default:
+		c.linger(copied)
 		c.retireNode(copied)
 	}
 	return copied
