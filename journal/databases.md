@@ -27,7 +27,7 @@ Three facts are history, and no bytes hold them. They are stored, each written w
 | A copy whose journal comes second | Keep it as a draft for a while: the next writer's fate then decides the copy's. Hold a draft on top of it: replacing the draft would publish the copy | It is a finished save, marked as needing its journal. The mark travels with the bytes |
 | How long a copy waits | A fixed time misses `tar` with a large file in between. "Until the program exits" never ends for a daemon | A second, renewed while its program writes new files, up to 20 s. These numbers are guesses, not measurements |
 | A log that is kept after closing | By its header it is hot for ever. The `-shm` file says how much was checkpointed, but is rebuilt on each open | Compare its committed pages with the database. It is removed before other bytes come, since it would be replayed on them |
-| Readers | Letting any reader keep a revision back would delay dashboards for days | Only in WAL mode, where connections share an index of one inode. In rollback mode the old inode is one whole revision |
+| Readers | Letting any reader keep a revision back would delay dashboards for days | Only in WAL mode, where connections share an index of one inode. In rollback mode the old inode is one whole revision. Later, [no reader did](open-databases.md) |
 | Recovering a database ourselves | It would let copies and read-only last connections sync unaided | Not a copy: `cp; cmp` would fail. But yes for [a log that SQLite left here](#a-log-that-nobody-applies) |
 
 **Wrong guess:** that LMDB's lock file should stay on its device, like a journal. That was built first, and ended the conflicts, but devices' trees

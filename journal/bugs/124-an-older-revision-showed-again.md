@@ -22,8 +22,23 @@
 
 **Fix.** Opening an arrival for reading first syncs it and the index, if no round has yet. The open waits a second at most, and no other waits while that sync is overdue, so a hung disk still serves what it can.
 
-**Left.** A name, a size or a deletion that was only looked at can still go back, and so can a file of over 4 MiB whose download ends after the open. The same rule for lookups would put an fsync in every `ls` of a busy folder. `TestAPowerCutTakesBackNoNameThatWasSeen` shows it.
-
 **Cost.** One wait for the disk when a file is opened within a second of its arrival. It was not measured.
 
 **Test.** `TestAPowerCutShowsNothingOlderThanWasRead`.
+
+## A name that was only looked at
+
+A listing, a `stat` or a failed open could still be taken back.
+
+**Fix.** The first call to meet an arrival syncs it, and the open then does not. A reader still waits for the disk once.
+
+| Where to wait | Verdict |
+|---|---|
+| Before showing any arrival | Every device would sync for every update, with nobody looking |
+| In a lookup | The kernel has the directory locked then, and the next arrival's notice waits for that lock. So a lookup gives attributes that are not to be cached, and the kernel's next call for them waits, with no lock |
+| In a listing, or the lookup of a deleted name | There is no later call, so these do wait under the lock, for 50 ms at most. Another arrival can be that much later if it comes just then. This was not measured |
+
+**Left.** A directory that was only given to `stat`, and an unopened file that is still coming or has over 4 MiB: syncing those would not spare the open its own wait.
+Promise 4 counts only what is opened, and going offline takes back an unfinished download anyway.
+
+**Tests.** `TestAPowerCutTakesBackNoNameThatWasSeen`, `TestAnArrivalThatALookHasSyncedCostsItsOpenNoSync`.

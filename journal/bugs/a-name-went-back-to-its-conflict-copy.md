@@ -33,8 +33,8 @@ A copy that has been moved to another directory is not continued. The same test 
 - **How it showed:** the name was beside a copy that then vanished offline, or showed an earlier save, and the next edit began a second copy. So did an edit of a copy that showed the name's queued saves.
 - **Cause:** a device downloaded its own small save to fill the copy. The copy was known only by what it showed, and took the name's false parent along with its saves.
 - **Fix:** the copy is filled from the name's bytes, is also known by what the servers have in it, and gets its last op as its parent.
-- **What is left:** if both devices created the file, an open descriptor goes with the copy, so its next save does not show under the name (`TestASaveOfAnOpenFileShowsOfflineThoughBothDevicesCreatedIt`, marked).
-  Most of the model's other stories are [a save to a name that is absent here](107-second-conflict-copy.md).
+- **If both devices created the file,** an open descriptor goes with the copy, so its next save did not show under the name. It now also replaces what the name has gone back to, or could (`TestASaveOfAnOpenFileShowsOfflineThoughBothDevicesCreatedIt`).
+- **What is left:** most of the model's other stories are [a save to a name that is absent here](107-second-conflict-copy.md).
 - **Tests:** `TestANameBesideItsCopyContinuesThatThoughNothingCanBeDownloaded`, `TestANameIsKeptApartFromACopyThatHasYetToShowItsLastSave`, `TestACopyThatShowsTheQueuedSavesOfItsNameCanBeEdited`.
 
 Filling the copy from the file itself first raced that file's next save. The copy then had no source, left the mount, and the save after began a second one.

@@ -11,6 +11,6 @@ Either way two writers who took turns made a conflict copy.
 
 **What failed.** Judging every log by its header alone, which would have kept a closed database with a spent log locked for ever.
 
-**Cost.** SQLite opens such a file read-only until the viewer closes.
+**Since then** a viewer [keeps no revision back](../open-databases.md), so the writer beside it starts from the new one.
 
 **Test.** `TestEachHolderOfADatabasesLockStartsFromTheLastOnesCommits`.

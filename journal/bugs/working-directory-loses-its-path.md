@@ -1,4 +1,4 @@
-# A colleague's move can briefly fail `getcwd` (open)
+# A colleague's move can briefly fail `getcwd` (a [limit](../limits-of-order.md))
 
 - **Who found it:** the developers, who had admitted it.
 - **How it shows:** if any program asks for a directory's old name just as a colleague's move arrives, those inside it have no path until the client has looked up the new one.

@@ -27,7 +27,11 @@ func (c *Core) GetAttr(number Node) (Attr, error) {
 	if err != nil {
 		return Attr{}, err
 	}
-	return c.attrOf(n), nil
+	attr := c.attrOf(n)
+	if e := c.entryOf(n); n.work == nil && c.awaitsLook(e) {
+		c.makeDurable(maxDurableWait, &c.overdue.ofFiles, e)
+	}
+	return attr, nil
 }
 
 // SetAttr changes a node. It may fetch a block when it changes the size.

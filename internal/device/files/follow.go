@@ -154,6 +154,7 @@ func (c *Core) relocate(e *file, place *wire.Place) {
 	c.noteSynced(e.folder, place)
 	if n := c.byEntry[e.key]; n != nil {
 		c.noteFormerPath(n, e.Place)
+		c.noteLostName(n, e)
 	}
 	if e.Saved != nil {
 		c.stampArrival(e.Saved)

@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"os"
 	"path"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -240,26 +241,35 @@ func goBack(s *servers) (a, b, editor *member, release func()) {
 }
 
 func TestASaveOfAnOpenFileShowsOfflineThoughBothDevicesCreatedIt(t *testing.T) {
-	var fault error
-	inBubble(t, func(t *testing.T, s *servers) {
-		s.terse = true
-		a, b := s.join("a"), s.join("b")
-		a.disconnect()
-		a.write("doc", "mine")
-		b.write("doc", "theirs")
-		b.wait()
-		defer s.withhold("theirs")()
-		open := a.open("doc", os.O_RDWR)
-		a.connect()
-		time.Sleep(time.Second)
-		a.disconnect()
-		open.write("f").close()
-		require.Contains(t, contents(a.tree()), "fine")
-		if a.read("doc") == "mine" {
-			fault = errors.New("the name shows what the save replaced")
+	for _, savesOnline := range []bool{false, true} {
+		for _, rest := range []string{"", noise(1, 9*megabyte)} {
+			inBubble(t, func(t *testing.T, s *servers) {
+				s.terse = true
+				a, b := s.join("a"), s.join("b")
+				a.disconnect()
+				a.write("doc", "mine"+rest)
+				b.write("doc", "theirs")
+				b.wait()
+				release := s.withhold("theirs")
+				open := a.open("doc", os.O_RDWR)
+				a.connect()
+				if time.Sleep(time.Second); !savesOnline {
+					a.disconnect()
+				}
+				open.write("f").close()
+				if time.Sleep(time.Second); savesOnline {
+					a.disconnect()
+				}
+				require.True(t, slices.Equal(contents(a.tree()), []string{"fine" + rest, "fine" + rest}))
+				require.NoError(t, a.Audit())
+				release()
+				a.connect()
+				got := requireSame(a, b)
+				require.True(t, len(got) == 2 && got["doc"] == "theirs" && slices.Contains(contents(got), "fine"+rest))
+				require.Zero(t, a.Status().Repaired)
+			})
 		}
-	})
-	known.Fails(t, "what the save replaced", fault)
+	}
 }
 
 func TestAnEditorFollowsItsOwnSaveThatTheDiskLostAfterItWasSent(t *testing.T) {

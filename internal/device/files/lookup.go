@@ -40,6 +40,7 @@ func (c *Core) LookupFor(p Process, directory Node, name string, again bool) (at
 		return attr, true, syscall.EACCES
 	case errors.Is(err, syscall.ENOENT):
 		c.seen.Miss(p, path)
+		c.makeNamesDurable(spot{parent.folder, parent.id, name})
 		return attr, true, err
 	case err == nil && attr.Mode.IsRegular():
 		if c.descend(p, parent.folder, placeIn(parent.id, name)); !again && c.seen.IsMissed(path) {
@@ -163,11 +164,17 @@ func (c *Core) ReadDir(directory Node, after uint64, lookup bool, add func(DirEn
 	if err != nil || !c.offerFallbacks(parent, after, offerNode) {
 		return err
 	}
+	var unsynced []*file
 	for id, cookie := range c.listAfter(parent.key, after) {
-		if e := c.get(key{parent.folder, id}); !offer(e, string(e.Place.Name), cookie) {
+		e := c.get(key{parent.folder, id})
+		if !offer(e, string(e.Place.Name), cookie) {
 			break
 		}
+		if c.awaitsLook(e) {
+			unsynced = append(unsynced, e)
+		}
 	}
+	c.makeNamesDurable(listingOf(parent.folder, parent.id), unsynced...)
 	return nil
 }
 

@@ -32,6 +32,7 @@ type node struct {
 	kept    *keptDatabase // Set once it has stepped aside.
 
 	formerPaths []formerPath
+	byLostName  []*use // Those that were open when it lost its name to a file that was made first.
 
 	leftOnPurpose bool // Its last handle that could write was not cut off.
 	isUncut       bool // Its last save was made here, and does not lack its format's end.
@@ -274,7 +275,9 @@ func (c *Core) lookedUp(e *file) Attr { return c.countLookup(c.nodeOf(e)) }
 func (c *Core) countLookup(n *node) Attr {
 	n.lookups++
 	n.lookedUp = time.Now()
-	return c.attrOf(n)
+	attr := c.attrOf(n)
+	attr.Unsynced = c.awaitsLook(c.entryOf(n))
+	return attr
 }
 
 var kindModes = map[wire.Kind]fs.FileMode{wire.Kind_DIRECTORY: fs.ModeDir, wire.Kind_SYMLINK: fs.ModeSymlink}

@@ -9,25 +9,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"vouch/internal/sim/faultdisk"
 	"vouch/internal/testbed/known"
 )
-
-func TestAPowerCutTakesBackNoNameThatWasSeen(t *testing.T) {
-	var err error
-	inBubble(t, func(t *testing.T, s *servers) {
-		a, b := s.join("a"), s.join("b")
-		settle(b, a)
-		time.Sleep(time.Minute)
-		for b.write("doc", "new"); len(a.names("")) == 0; {
-			time.Sleep(time.Millisecond)
-		}
-		a.cutPower(faultdisk.LoseEverything)
-		a.start()
-		_, err = a.stat("doc")
-	})
-	known.Fails(t, "no such file", err)
-}
 
 func TestNewsPassesTheListOfFilesAfterALostIndex(t *testing.T) {
 	var err error

@@ -7,7 +7,6 @@ import (
 	"strings"
 	"sync/atomic"
 	"syscall"
-	"time"
 
 	"vouch/internal/device/entry"
 	"vouch/internal/device/index"
@@ -20,10 +19,7 @@ import (
 
 var errUnrecorded = fmt.Errorf("it has changed, and the disk cannot record that: %w", syscall.EIO)
 
-const (
-	wellWrittenName = "files.current"
-	maxDurableWait  = time.Second
-)
+const wellWrittenName = "files.current"
 
 type recording struct {
 	round      uint64          // Counts the syncs of the index that have begun.
@@ -31,8 +27,8 @@ type recording struct {
 	durableOps uint64          // The last position in the queue that a round has synced.
 	halted     bool            // The last round failed, or left the index no room to spare.
 	refusal    atomic.Uintptr  // The errno of the last round, if it could not sync the index.
-	overdue    int             // Syncs for a reader that it has stopped waiting for.
-	distrusted bool            // The next start would rebuild the index anyway.
+	overdue    overdueSyncs
+	distrusted bool // The next start would rebuild the index anyway.
 	// wellWritten exists while rounds succeed. Removing it works on a full disk too.
 	wellWritten   marker.Marker
 	reachedByName []index.Testimony // Guarded by roundMu.
@@ -73,49 +69,25 @@ func (c *Core) checkRecorded(s spot) error {
 	return nil
 }
 
-// makeArrivalDurable keeps a power cut from taking back a revision that a program is about to read. It unlocks the core meanwhile.
-// A disk that is slow or failing does not keep the program from its file.
-func (c *Core) makeArrivalDurable(n *node) {
-	e := c.entryShowing(n)
-	if !e.exists() || e.Saved == nil || e.Saved.CtimeNs != 0 || n.version == nil || n.work != nil || c.halted || c.overdue > 0 || c.closed {
-		return
-	} else if _, changed := c.changedIn[spotOf(e.folder, e.Place)]; !changed && !e.Saved.Fresh {
-		return
-	}
-	version, err := c.openSaved(e) // Its download may have ended since the node was opened.
-	if err != nil {
-		return
-	}
-	done := make(chan struct{})
-	c.spawn(func() {
-		defer close(done)
-		defer version.Close()
-		_ = together(func() error { return c.store.Sync(version) }, c.index.Sync) // The next round meets the same failure.
-	})
-	c.unlock()
-	select {
-	case <-done:
-		c.mu.Lock()
-	case <-time.After(maxDurableWait):
-		c.mu.Lock()
-		c.overdue++
-		c.spawn(func() {
-			<-done
-			c.locked(func() { c.overdue-- })
-		})
-	}
+func (c *Core) beginSync() (round uint64) {
+	c.round++
+	return c.round
+}
+
+func (c *Core) noteDurable(round uint64) {
+	maps.DeleteFunc(c.changedIn, func(_ spot, changed uint64) bool { return changed < round })
 }
 
 // syncIndex begins each round.
 func (c *Core) syncIndex() error {
-	var ops uint64
-	c.locked(func() { c.round, ops = c.round+1, c.lastPosition })
+	var round, ops uint64
+	c.locked(func() { round, ops = c.beginSync(), c.lastPosition })
 	err := c.index.Sync()
 	c.refusal.Store(uintptr(errnoOf(err)))
 	halted, shownUnsynced := err != nil || !c.index.Reserve(), false
 	c.locked(func() {
 		if err == nil {
-			maps.DeleteFunc(c.changedIn, func(_ spot, round uint64) bool { return round < c.round })
+			c.noteDurable(round)
 			renew(&c.changedIn)
 			c.durableOps, c.distrusted = ops, false
 		}

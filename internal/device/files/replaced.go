@@ -36,6 +36,37 @@ func (c *Core) takeNameBack(n *node) {
 	c.save(e)
 }
 
+// noteLostName runs before sync moves an entry.
+func (c *Core) noteLostName(n *node, e *file) {
+	if winner := c.get(key{e.folder, e.ConflictOf}); winner != nil && winner.Remote.GetPlace().EqualVT(e.Place) {
+		for _, h := range n.handles {
+			if h.use != nil {
+				n.byLostName = append(n.byLostName, h.use)
+			}
+		}
+	}
+}
+
+// showUnderLostName runs before a conflict copy takes a save that was made by its old name. If that name has gone back
+// to what the save replaces, or still could, the save takes its place there too.
+func (c *Core) showUnderLostName(copied *file, saved *entry.Stored) {
+	e := c.get(key{copied.folder, copied.ConflictOf})
+	if !e.exists() || !c.mayShowAgain(e, &orphan{place: e.Place, saved: copied.Saved}) {
+		return
+	}
+	shown := saved.CloneVT()
+	if isComing(e) {
+		shown.Parent = besideCopy
+		e.Earlier = append(e.Earlier, shown)
+	} else {
+		c.retireNode(e)
+		c.invalidate(e, e.Place)
+		e.Earlier = append(e.Earlier, e.keepForFallback()...)
+		e.Saved, e.Agreed = shown, &entry.Agreed{Parent: besideCopy, Place: e.Place}
+	}
+	c.save(e)
+}
+
 // mayShowAgain reports whether an orphan is a file's last whole revision, and no program here has a claim on a later one.
 func (c *Core) mayShowAgain(e *file, lost *orphan) bool {
 	if !e.exists() || !e.Alive() || !e.Place.EqualVT(lost.place) || e.Agreed == nil || e.Link != 0 || c.hasOwnChanges(e) || c.finishing[e.key] > 0 {

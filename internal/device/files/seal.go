@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"fmt"
+	"slices"
 
 	"vouch/internal/device/content"
 	"vouch/internal/device/database"
@@ -132,6 +133,9 @@ func (c *Core) finishSave(n *node, version *content.Version) {
 		if stored.Partial && (!e.Saved.GetPartial() || e.Saved.Coming) { // Its base was still coming, or was filled in after the draft began.
 			c.want(e.key, stored.Content)
 			c.space.NoteStarved()
+		}
+		if slices.Contains(n.byLostName, w.lastUse) {
+			c.showUnderLostName(e, stored)
 		}
 		saved := stored.CloneVT()
 		saved.Doubt = doubt.IfUnread(saved.Doubt, w.Unread)

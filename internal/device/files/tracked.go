@@ -15,6 +15,7 @@ type tracked struct {
 	ops       int
 	overlay   bool // It came without a body of its own.
 	recovered bool // An earlier run made it.
+	synced    bool // For a reader, with the index, ahead of its round.
 	applied   bool
 	retired   bool
 	unhashed  error // Why it still has stand-ins for hashes.

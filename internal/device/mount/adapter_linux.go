@@ -95,6 +95,9 @@ func (a *adapter) entry(out *fuse.EntryOut, attr vfs.Attr, err error) fuse.Statu
 		if out.SetAttrTimeout(cacheFor); attr.Links > 1 || attr.PerProgram {
 			out.SetEntryTimeout(0) // Only a lookup asks whether the name matters.
 		}
+		if attr.Unsynced {
+			out.SetAttrTimeout(0)
+		}
 	}
 	return status(err)
 }

@@ -37,6 +37,7 @@ type Attr struct {
 	Holes        int64 // Bytes in whole blocks of zeros.
 	Links        uint32
 	Mtime, Ctime time.Time
+	Unsynced     bool // A power cut could take it back, so the kernel must call GetAttr before it answers a program.
 	PerProgram   bool // What its name leads to depends on who asks, so the kernel may not remember that.
 }
 
