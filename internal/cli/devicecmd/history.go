@@ -42,7 +42,7 @@ func logCommand() *cobra.Command {
 			if v.Coming {
 				v.Change += " (coming)"
 			}
-			return []string{v.Revision[:shortID], formatTime(v.Time), v.Device, humanize.IBytes(v.Size), v.Change, v.Path}
+			return []string{v.Revision[:shortID], rewind.Keeping(v.Time.Local()), v.Device, humanize.IBytes(v.Size), v.Change, v.Path}
 		})
 		if err := readLog(cmd, at, int(*last), list.Add); err != nil {
 			return err
