@@ -1,5 +1,13 @@
 package meta
 
+import (
+	"context"
+
+	"vouch/internal/meta/folder"
+	"vouch/internal/meta/kv"
+	"vouch/internal/wire"
+)
+
 // StoredRunningNs is a shard's running clock as this replica last saw it move.
 func (s *Server) StoredRunningNs(shard uint32) (ns int64, hosted bool) {
 	m := s.shard(shard)
@@ -13,3 +21,13 @@ func (s *Server) StoredRunningNs(shard uint32) (ns int64, hosted bool) {
 
 // CommandFormat is the format that a shard's next command would have.
 func (s *Server) CommandFormat(shard uint32) uint32 { return s.commandFormat(shard) }
+
+// DamageAfterForgetting runs forgetMended, and returns the folders of a shard that still have a record.
+func (s *Server) DamageAfterForgetting(ctx context.Context, shard uint32) (folders []uint64, _ error) {
+	s.forgetMended(ctx)
+	list, err := readShard(ctx, s, shard, func(r kv.Reader) (*wire.Stops, error) { return folder.Stops(r, nil) })
+	for _, b := range list.GetStops() {
+		folders = append(folders, b.Folder)
+	}
+	return folders, err
+}
