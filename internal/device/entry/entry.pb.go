@@ -821,6 +821,7 @@ type Draft struct {
 	Closed        bool     `protobuf:"varint,55,opt,name=closed,proto3" json:"closed,omitempty"`                  // Its writers have closed it, and their fate is awaited.
 	Writer        []byte   `protobuf:"bytes,56,opt,name=writer,proto3" json:"writer,omitempty"`                   // The name of the program that wrote last, if that is known.
 	Unread        bool     `protobuf:"varint,60,opt,name=unread,proto3" json:"unread,omitempty"`                  // It destroys a colleague's content, which its program was not seen to read.
+	Sittings      uint32   `protobuf:"varint,170,opt,name=sittings,proto3" json:"sittings,omitempty"`             // How often programs have come back to write to it while it was held.
 	Unmarked      bool     `protobuf:"varint,57,opt,name=unmarked,proto3" json:"unmarked,omitempty"`              // The close that marked it as finished turned out not to be its end.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -945,6 +946,13 @@ func (x *Draft) GetUnread() bool {
 		return x.Unread
 	}
 	return false
+}
+
+func (x *Draft) GetSittings() uint32 {
+	if x != nil {
+		return x.Sittings
+	}
+	return 0
 }
 
 func (x *Draft) GetUnmarked() bool {
@@ -1111,6 +1119,7 @@ type Folder struct {
 	RolledBack    bool                   `protobuf:"varint,7,opt,name=rolled_back,json=rolledBack,proto3" json:"rolled_back,omitempty"` // The snapshot being taken is of another history than the device has seen.
 	Taking        *wire.Cursor           `protobuf:"bytes,45,opt,name=taking,proto3" json:"taking,omitempty"`                           // The position of that snapshot, until it is whole.
 	AddedNs       int64                  `protobuf:"fixed64,40,opt,name=added_ns,json=addedNs,proto3" json:"added_ns,omitempty"`        // When it appeared in the mount.
+	Stopped       uint64                 `protobuf:"varint,170,opt,name=stopped,proto3" json:"stopped,omitempty"`                       // The position of the last op that has waited at the brake, and so may have been approved.
 	Forks         []*wire.Fork           `protobuf:"bytes,90,rep,name=forks,proto3" json:"forks,omitempty"`                             // Those in the history that it has followed, oldest first.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1205,6 +1214,13 @@ func (x *Folder) GetTaking() *wire.Cursor {
 func (x *Folder) GetAddedNs() int64 {
 	if x != nil {
 		return x.AddedNs
+	}
+	return 0
+}
+
+func (x *Folder) GetStopped() uint64 {
+	if x != nil {
+		return x.Stopped
 	}
 	return 0
 }
@@ -1357,7 +1373,7 @@ const file_entry_proto_rawDesc = "" +
 	"\x02op\x18\x01 \x01(\fR\x02op\x12\x16\n" +
 	"\x06parent\x18\x02 \x01(\fR\x06parent\x12\x16\n" +
 	"\x06blocks\x18\x03 \x03(\rR\x06blocks\x12 \n" +
-	"\voverwritten\x18\x04 \x01(\bR\voverwritten\"\x93\x03\n" +
+	"\voverwritten\x18\x04 \x01(\bR\voverwritten\"\xb0\x03\n" +
 	"\x05Draft\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x121\n" +
 	"\n" +
@@ -1373,7 +1389,8 @@ const file_entry_proto_rawDesc = "" +
 	"\bappended\x184 \x01(\bR\bappended\x12\x16\n" +
 	"\x06closed\x187 \x01(\bR\x06closed\x12\x16\n" +
 	"\x06writer\x188 \x01(\fR\x06writer\x12\x16\n" +
-	"\x06unread\x18< \x01(\bR\x06unread\x12\x1a\n" +
+	"\x06unread\x18< \x01(\bR\x06unread\x12\x1b\n" +
+	"\bsittings\x18\xaa\x01 \x01(\rR\bsittings\x12\x1a\n" +
 	"\bunmarked\x189 \x01(\bR\bunmarkedJ\x04\b\a\x10\b\"\xcc\x01\n" +
 	"\x06Queued\x12\x19\n" +
 	"\x02op\x18\x01 \x01(\v2\t.vouch.OpR\x02op\x12\x14\n" +
@@ -1385,7 +1402,7 @@ const file_entry_proto_rawDesc = "" +
 	"\x06Resent\x12\x17\n" +
 	"\ais_last\x18\x01 \x01(\bR\x06isLast\x12+\n" +
 	"\brevision\x18\x02 \x01(\v2\x0f.vouch.RevisionR\brevision\x12\x12\n" +
-	"\x04work\x18\x03 \x01(\fR\x04work\"\xa9\x02\n" +
+	"\x04work\x18\x03 \x01(\fR\x04work\"\xc4\x02\n" +
 	"\x06Folder\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x16\n" +
@@ -1398,7 +1415,8 @@ const file_entry_proto_rawDesc = "" +
 	"\vrolled_back\x18\a \x01(\bR\n" +
 	"rolledBack\x12%\n" +
 	"\x06taking\x18- \x01(\v2\r.vouch.CursorR\x06taking\x12\x19\n" +
-	"\badded_ns\x18( \x01(\x10R\aaddedNs\x12!\n" +
+	"\badded_ns\x18( \x01(\x10R\aaddedNs\x12\x19\n" +
+	"\astopped\x18\xaa\x01 \x01(\x04R\astopped\x12!\n" +
 	"\x05forks\x18Z \x03(\v2\v.vouch.ForkR\x05forks\"^\n" +
 	"\x05Aside\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12\x16\n" +

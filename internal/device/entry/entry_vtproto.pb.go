@@ -247,6 +247,7 @@ func (m *Draft) CloneVT() *Draft {
 	r.Appended = m.Appended
 	r.Closed = m.Closed
 	r.Unread = m.Unread
+	r.Sittings = m.Sittings
 	r.Unmarked = m.Unmarked
 	if rhs := m.Attributes; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *model.Attributes }); ok {
@@ -360,6 +361,7 @@ func (m *Folder) CloneVT() *Folder {
 	r.Rebuilding = m.Rebuilding
 	r.RolledBack = m.RolledBack
 	r.AddedNs = m.AddedNs
+	r.Stopped = m.Stopped
 	if rhs := m.Cursor; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *model.Cursor }); ok {
 			r.Cursor = vtpb.CloneVT()
@@ -760,6 +762,9 @@ func (this *Draft) EqualVT(that *Draft) bool {
 	if this.Unread != that.Unread {
 		return false
 	}
+	if this.Sittings != that.Sittings {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -908,6 +913,9 @@ func (this *Folder) EqualVT(that *Folder) bool {
 				return false
 			}
 		}
+	}
+	if this.Stopped != that.Stopped {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1744,6 +1752,13 @@ func (m *Draft) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Sittings != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Sittings))
+		i--
+		dAtA[i] = 0xa
+		i--
+		dAtA[i] = 0xd0
+	}
 	if m.Unread {
 		i--
 		if m.Unread {
@@ -2118,6 +2133,13 @@ func (m *Folder) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Stopped != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Stopped))
+		i--
+		dAtA[i] = 0xa
+		i--
+		dAtA[i] = 0xd0
 	}
 	if len(m.Forks) > 0 {
 		for iNdEx := len(m.Forks) - 1; iNdEx >= 0; iNdEx-- {
@@ -2662,6 +2684,9 @@ func (m *Draft) SizeVT() (n int) {
 	if m.Unread {
 		n += 3
 	}
+	if m.Sittings != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Sittings))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2800,6 +2825,9 @@ func (m *Folder) SizeVT() (n int) {
 			}
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.Stopped != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Stopped))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4858,6 +4886,25 @@ func (m *Draft) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Unread = bool(v != 0)
+		case 170:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Sittings", wireType)
+			}
+			m.Sittings = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Sittings |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5626,6 +5673,25 @@ func (m *Folder) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			iNdEx = postIndex
+		case 170:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Stopped", wireType)
+			}
+			m.Stopped = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Stopped |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

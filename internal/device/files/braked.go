@@ -117,7 +117,7 @@ func (c *Core) queueSettling(ctx context.Context) error {
 func (c *Core) Released(folder uint64) {
 	c.locked(func() {
 		f := c.folderWithID(folder)
-		c.outbox.RetryDeferred() // First, so that it notes what has waited.
+		c.retryDeferred() // First, so that it notes what has waited.
 		f.queue.Deferral.Released()
 		c.saveDeferral(f)
 		f.queue.Deferral.Retry()
@@ -177,7 +177,7 @@ func (c *Core) DiscardBraked(ctx context.Context, path string) (done Discarded, 
 		if len(fresh) == 0 {
 			done.Files, done.Left = c.takeBack(f, ops), len(c.braked(f))
 			if reason == noRoomReason {
-				c.outbox.RetryDeferred() // What was behind it may fit.
+				c.retryDeferred() // What was behind it may fit.
 			}
 			c.unlock()
 			defer c.withdrawals.Raise()

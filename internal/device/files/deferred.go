@@ -52,8 +52,17 @@ func (c *Core) RetryDeferred() {
 		for _, f := range c.all {
 			c.giveUpUnwanted(f)
 		}
-		c.outbox.RetryDeferred()
+		c.retryDeferred()
 	})
+}
+
+func (c *Core) retryDeferred() {
+	c.outbox.RetryDeferred()
+	for _, f := range c.all {
+		if f.queue.Deferral.Braked() {
+			c.saveFolder(f)
+		}
+	}
 }
 
 // CheckNotDeferred fails if a change at or under a path is refused for now, other than by the brake.

@@ -157,6 +157,9 @@ func (c *Core) workFor(n *node, p Process, h *handle, change edit) (*work, error
 		note(&w.InPlace, true)
 	}
 	note(&w.Closed, false)
+	if w.Held != "" && !n.beingWritten() {
+		w.Sittings, record = w.Sittings+1, true
+	}
 	record = c.renewOp(w) || record
 	if !change.empties {
 		c.noteWrite(p, h, change.data)

@@ -164,7 +164,7 @@ func (c *Core) SetFolders(grants []*wire.Grant) {
 		}
 	}
 	c.welcomed = true
-	c.outbox.RetryDeferred()
+	c.retryDeferred()
 	c.attend.raise()
 	c.withdrawals.Raise()
 }

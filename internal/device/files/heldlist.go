@@ -31,13 +31,13 @@ func (c *Core) Held() *wire.HeldFiles {
 	return list
 }
 
-// heldVersion outlasts a restart, but not a write.
+// heldVersion outlasts a restart, but not a write, even one that puts the time back.
 func (c *Core) heldVersion(e *file) (size, version uint64) {
 	size, attributes := e.Saved.GetContent().GetSize(), e.Saved.GetAttributes()
 	if n := c.byEntry[e.key]; n != nil && n.work != nil && n.work.draft != nil {
 		size, attributes = uint64(n.work.draft.Size()), n.work.Attributes
 	}
-	sum := wire.Sum(fmt.Append(nil, e.id, e.Draft.GetId(), size, attributes.GetMtimeNs()))
+	sum := wire.Sum(fmt.Append(nil, e.id, e.Draft.GetId(), e.Draft.GetSittings(), size, attributes.GetMtimeNs()))
 	return size, binary.BigEndian.Uint64(sum[:])
 }
 

@@ -52,7 +52,7 @@ func (c *Core) wait(ctx context.Context, in scope) error {
 				c.stalled[k] = errRoomUnknown
 			}
 		}
-		c.outbox.RetryDeferred()
+		c.retryDeferred()
 		c.retryNow = true
 		c.attend.raise()
 	})

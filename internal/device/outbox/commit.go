@@ -69,7 +69,7 @@ func (q *Queue[O]) ready(waiting order.Waiting, isBehind bool) []O {
 	}
 	ops := order.Commit(q.unsent(), maxCommitBytes, describe)
 	// The brake refuses a commit whole, so what was approved goes without what came later.
-	approved := slices.IndexFunc(ops, func(o O) bool { return o.pending().Position > q.stopped })
+	approved := slices.IndexFunc(ops, func(o O) bool { return o.pending().Position > q.folder.Stopped })
 	for _, most := range []int{q.fewer, approved} {
 		if most <= 0 || most >= len(ops) {
 			continue

@@ -91,9 +91,8 @@ type origin struct {
 	Deferral  deferral.State
 	folder    *entry.Folder
 	series    series
-	unlimited bool   // Its last commit met no quota.
-	fewer     int    // If not zero, the most ops in a commit: more did not fit.
-	stopped   uint64 // The position of the last op that has waited at the brake, and so may have been approved.
+	unlimited bool // Its last commit met no quota.
+	fewer     int  // If not zero, the most ops in a commit: more did not fit.
 	uploading int
 	weight    int64  // Of all its ops.
 	reading   bool   // A commit is between Take and Send.
@@ -207,11 +206,11 @@ func (b *Outbox[O]) AskAgain(q *Queue[O]) {
 	}
 }
 
-// RetryDeferred has every resting folder ask again.
+// RetryDeferred has every resting folder ask again. It notes in those that are braked what has waited.
 func (b *Outbox[O]) RetryDeferred() {
 	for _, q := range b.queues {
 		if last := len(q.Ops) - 1; last >= 0 && q.Deferral.AwaitsApproval() {
-			q.stopped = q.Ops[last].pending().Position
+			q.folder.Stopped = q.Ops[last].pending().Position
 		}
 		q.Deferral.Retry()
 	}

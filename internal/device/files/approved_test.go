@@ -1,0 +1,37 @@
+package files_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"vouch/internal/wire"
+)
+
+func TestWhatWasApprovedLeavesByItselfAfterARestartToo(t *testing.T) {
+	for who, approve := range map[string]func(*member){
+		"its person":       func(m *member) { m.Released(folderID) },
+		"an administrator": func(m *member) { m.RetryDeferred() },
+	} {
+		t.Run(who, func(t *testing.T) {
+			inBubble(t, func(t *testing.T, s *servers) {
+				a := s.join("a")
+				s.defers.Store(&wire.Deferral{Reason: wire.Braked})
+				a.write("approved", "1")
+				a.wait()
+				a.disconnect()
+				s.defers.Store(nil)
+				approve(a)
+				a.write("later", "2")
+				_, err := a.SavedSoFar(t.Context(), folderID)
+				require.NoError(t, err)
+				a.stop()
+				a.start()
+				a.connect()
+				a.wait()
+				require.Len(t, s.revisions(), 2)
+				require.Len(t, s.log, 2, "the brake refuses a commit whole")
+			})
+		})
+	}
+}
