@@ -72,6 +72,9 @@ func (c *Core) lookupLocked(directory Node, name string, again bool) (Attr, erro
 		}
 		return c.lookedUp(c.get(f.root())), nil
 	}
+	if again {
+		c.awaitOpenable(directory, name)
+	}
 	c.awaitNames(c.folderOf(directory))
 	if e := c.fallbackAt(directory, name); e != nil {
 		return c.countLookup(c.fallbackNode(e)), nil
