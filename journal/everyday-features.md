@@ -3,7 +3,7 @@
 ## The problem
 
 Each command was first timed on a million files, 100,000 of them in one directory, and then used as a newcomer would.
-[Performance](../docs/performance.md#features-on-a-million-files) has the present figures. Those here are single runs on a
+[Another page](earlier-figures.md#features-on-a-million-files) has the final figures. Those here are single runs on a
 machine with a load average of 40 to 100 on 32 cores, so only large ratios mean anything.
 
 ## What was slow, and why
