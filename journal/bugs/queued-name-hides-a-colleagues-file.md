@@ -13,4 +13,8 @@
 - **Fix, for the rest:** One rule in place of the two for new files and new directories. Whatever has ops queued and has kept an arrival from its place for 3 s gives way.
   A deleted directory comes back, as the servers will have it. Anything else steps aside to a conflict name, unless the servers may merge the two.
   The test runs 13 such races twice, with and without the wait, and wants the same files at the end.
-- **Tests:** `twins_test.go`.
+- **What a second model found:** It ran seeded crowds behind a held upload, and after 10 s looked for each of the colleague's saves. All converged with no work lost, but 14 of 1,000 hid one.
+  A restart forgot which changes had lost, so that is now in the index. A file with hard links never gave way, and now parts from them as it would for any arrival. Those two left 13 of 3,000.
+  A moved file that gave up its name forgot that its content had lost too, which left 6.
+- **Left:** Those 6, such as a colleague's move that cannot be shown yet and so keeps its old name from a newer file. Each shows once the upload ends.
+- **Tests:** `twins_test.go` and `giving_way_test.go`, where `TestAColleaguesFileShowsUnderANameThatTheirBlockedMoveFreed` is marked.

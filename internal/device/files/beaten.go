@@ -3,6 +3,7 @@ package files
 import (
 	"bytes"
 	"cmp"
+	"encoding/json"
 	"slices"
 	"time"
 
@@ -74,7 +75,27 @@ func (c *Core) noteDefeat(e *file, parents ...[]byte) {
 	if parents != nil {
 		known.parents = parents
 	}
-	c.defeats[e.key] = known
+	c.setDefeat(e.key, known)
+}
+
+// setDefeat stores it, since the revision that showed the loss does not arrive again after a restart.
+func (c *Core) setDefeat(k key, d defeat) {
+	parents, _ := json.Marshal(d.parents) // It cannot fail.
+	c.index.Put(defeatTable.in(k.folder, k.id), parents)
+	c.defeats[k] = d
+}
+
+func (c *Core) endDefeat(k key) {
+	c.index.Delete(defeatTable.in(k.folder, k.id))
+	delete(c.defeats, k)
+}
+
+func (c *Core) recallDefeats(f *folder) {
+	for id, parents := range c.index.From(defeatTable.in(f), defeatTable.in(f)) {
+		if d := (defeat{since: time.Now()}); json.Unmarshal(parents, &d.parents) == nil {
+			c.defeats[key{f, lastPart(id)}] = d
+		}
+	}
 }
 
 // noteHider hears of an entry, or nil, that keeps an arrival from its place.
@@ -94,9 +115,9 @@ func (c *Core) noteWin(e *file, o *op) {
 	if !ok || !e.Alive() || !o.savesContent() || !entry.SameContent(o.Op.Content, e.Remote.Content) {
 		return
 	}
-	c.defeats[e.key] = defeat{since: lost.since} // A stale save may be among them.
+	c.setDefeat(e.key, defeat{since: lost.since}) // A stale save may be among them.
 	if order.Chain(slices.Concat([]*op{o}, c.queued[e.key]), (*op).request) && e.Unsent.GetParent() == nil {
-		delete(c.defeats, e.key)
+		c.endDefeat(e.key)
 	}
 }
 
@@ -107,7 +128,7 @@ func (c *Core) giveWayToWinners() {
 	for k, lost := range c.defeats {
 		switch e, ops := c.get(k), c.queued[k]; {
 		case e == nil || !c.hasOwnChanges(e) || e.Place == nil && !e.Alive():
-			delete(c.defeats, k)
+			c.endDefeat(k)
 		case time.Since(lost.since) < beatenPatience || len(ops) == 0 || !k.folder.queue.MaySend() || e.Landed != 0:
 		case slices.ContainsFunc(ops, (*op).mayHaveLanded):
 		case e.Place == nil:
@@ -138,7 +159,7 @@ func (c *Core) giveUpDeletion(e *file, ops []*op) {
 	if i := slices.IndexFunc(ops, (*op).savesContent); i >= 0 {
 		c.keepApart(ops[i])
 	}
-	delete(c.defeats, e.key)
+	c.endDefeat(e.key)
 	for e != nil && e.Place == nil && e.Agreed == nil && e.Alive() && len(ops) > 0 && !slices.ContainsFunc(ops, (*op).mayHaveLanded) {
 		c.reassign(ops, key{e.folder, c.newID()})
 		c.save(e)
@@ -165,7 +186,7 @@ func (c *Core) giveUpFile(e *file, ops []*op, lost defeat) {
 	}
 	if copied := c.copyFor(e, ops[0].Op.Parent, lost.covers(ops[0].Op.Parent)); copied != nil {
 		c.showSavesAs(e, copied, cmp.Or(copied.Place, c.freePlace(e.folder, e.Place)))
-		delete(c.defeats, e.key)
+		c.endDefeat(e.key)
 	}
 }
 
@@ -217,12 +238,12 @@ func (c *Core) giveUpMovedFile(e *file, ops []*op, lost defeat) {
 	e.Place, e.Agreed, e.Saved, e.Earlier, copied.ConflictOf = nil, nil, nil, nil, 0
 	c.save(e)
 	c.save(copied)
-	delete(c.defeats, e.key)
+	c.endDefeat(e.key)
 }
 
 // couldTakeContent reports whether a file shows other content than the servers have, and every change to it is queued.
 func (c *Core) couldTakeContent(e *file) bool {
-	return e.Alive() && e.Saved != nil && !entry.SameContent(e.Saved.Content, e.Remote.Content) && e.Agreed != nil && !e.Vacated() && e.Link == 0 &&
+	return e.Alive() && e.Saved != nil && !entry.SameContent(e.Saved.Content, e.Remote.Content) && e.Agreed != nil && !e.Vacated() &&
 		e.Draft == nil && e.Unsent == nil && !e.AttributesUnsent && !c.inUse(e) && !c.isOffline(e.folder) && !e.folder.Rebuilding
 }
 
@@ -235,7 +256,7 @@ func (c *Core) takeContentBeneath(e *file, ops []*op) {
 		if slices.ContainsFunc(ops, func(o *op) bool { return o.Op.Verb == wire.Op_SET_ATTRIBUTES }) {
 			e.Saved.Attributes = &wire.Attributes{Mode: own.GetMode(), Xattrs: own.GetXattrs(), MtimeNs: e.Remote.Attributes.GetMtimeNs()}
 		}
-		delete(c.defeats, e.key)
+		c.endDefeat(e.key)
 	}
 }
 
@@ -317,7 +338,8 @@ func (c *Core) giveUpName(e *file, ops []*op) bool {
 		e.ConflictOf = winner.id
 		c.keepFirstSaveApart(e.key)
 	}
-	c.displace(e)
-	delete(c.defeats, e.key)
+	if c.displace(e); c.defeats[e.key].parents == nil { // Otherwise it hides new content too.
+		c.endDefeat(e.key)
+	}
 	return true
 }

@@ -24,6 +24,7 @@ const (
 	linkTable      table = 'l' // folder, link, file
 	blockTable     table = 'b' // folder, start of a large block's hash → file
 	conflictTable  table = 'c' // folder, file
+	defeatTable    table = 'T' // folder, file → the parents whose queued ops have lost
 	markedTable    table = '?' // folder, file: its newest revision has a mark of doubt
 	oddNameTable   table = 'w' // folder, file: its name may not suit other systems
 	mirrorTable    table = 'm' // folder, directory, name: a place where files/ may be out of date

@@ -47,6 +47,7 @@ func (c *Core) recover(condition index.Condition, recovered []content.Recovered)
 			c.deleteAll(mirrorTable.in(f)) // They were seen to long ago, and the rebuild marks what is wrong now.
 		}
 		c.mirror.Recall(f.shared())
+		c.recallDefeats(f)
 		c.recoverQueue(r, f)
 	}
 	c.recallUnsent()

@@ -170,13 +170,14 @@ type member struct {
 	crashed    bool
 	process    files.Process // Zero gives each call a process of its own.
 
-	online    atomic.Bool
-	paging    atomic.Bool // The servers that give it a snapshot answer about history too.
-	hangUp    func()
-	fetched   atomic.Int64
-	sent      atomic.Int64
-	asked     atomic.Int64 // Questions about missing blocks.
-	questions atomic.Int64 // About history.
+	online     atomic.Bool
+	paging     atomic.Bool // The servers that give it a snapshot answer about history too.
+	hangUp     func()
+	fetched    atomic.Int64
+	sent       atomic.Int64
+	sentInVain atomic.Int64 // Of sent, in commits that got no answer.
+	asked      atomic.Int64 // Questions about missing blocks.
+	questions  atomic.Int64 // About history.
 
 	beforeFetch func(wire.Hash)
 	delay       func()        // Passes while each message travels.
@@ -320,7 +321,7 @@ type gateway struct {
 
 func (g *gateway) SendCommit(ctx context.Context, request *wire.CommitRequest) (*wire.CommitReply, error) {
 	g.sent.Add(int64(request.SizeVT()))
-	return g.order.Commit(ctx, request, func() (*wire.CommitReply, error) {
+	reply, err := g.order.Commit(ctx, request, func() (*wire.CommitReply, error) {
 		if deferral := g.servers.defers.Load(); deferral != nil {
 			return nil, deferral.Err()
 		} else if g.servers.lacks(request.Cursor) {
@@ -330,6 +331,10 @@ func (g *gateway) SendCommit(ctx context.Context, request *wire.CommitRequest) (
 		defer g.travel()
 		return g.servers.commit(g.name, request), nil
 	})
+	if err != nil {
+		g.sentInVain.Add(int64(request.SizeVT()))
+	}
+	return reply, err
 }
 
 func (g *gateway) Missing(ctx context.Context, request *wire.MissingRequest) (*wire.MissingReply, error) {

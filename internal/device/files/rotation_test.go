@@ -20,10 +20,11 @@ func TestRotatingAndSwappingNamesMovesNoOldBytesWhereverItPauses(t *testing.T) {
 				}
 				settle(a, b)
 				b.disconnect()
-				sent, fetched := a.sent.Load(), b.fetched.Load()
+				answered := func() int64 { return a.sent.Load() - a.sentInVain.Load() } // The rig loses some commits.
+				sent, fetched := answered(), b.fetched.Load()
 				for i, step := range [][2]string{{"2.bak", "3.bak"}, {"1.bak", "2.bak"}, {}, {"a", "t"}, {"b", "a"}, {"t", "b"}} {
 					if step[0] == "" {
-						a.write("1.bak", "fresh")
+						a.write("1.bak", noise(9, size))
 					} else {
 						a.rename(step[0], step[1])
 					}
@@ -32,8 +33,8 @@ func TestRotatingAndSwappingNamesMovesNoOldBytesWhereverItPauses(t *testing.T) {
 				a.wait()
 				b.connect()
 				require.Len(t, requireSame(a, b), 5)
-				require.Less(t, a.sent.Load()-sent, int64(size/2))
-				require.Less(t, b.fetched.Load()-fetched, int64(size/2))
+				require.Less(t, answered()-sent, int64(size*3/2), "the new file goes once")
+				require.Less(t, b.fetched.Load()-fetched, int64(size*3/2), "the new file goes once")
 			})
 		})
 	}

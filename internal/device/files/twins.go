@@ -25,7 +25,7 @@ func (c *Core) joinTwin(e *file, ops []*op) *file {
 	}
 	e.Landed, e.Agreed = twin.id, &entry.Agreed{Parent: twin.Remote.Id, Place: e.Place}
 	c.merge(e)
-	delete(c.defeats, e.key)
+	c.endDefeat(e.key)
 	return twin
 }
 
