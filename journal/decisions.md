@@ -39,10 +39,27 @@ An order is kept as its request, not its ops. A rewind of a million files is the
 | The restore is meant to undo a mistaken `empty` | `--except`, which is logged too. The backup itself never changes |
 | A rehearsal writes its decisions beside the real backups | A restore forgets their paths |
 
+## Authors who missed an order
+
+A repeated order finds only what the backup has. An author who had been away since before it sent the rest again, scrambled files included.
+
+| Option | Verdict |
+|---|---|
+| The shard drops ops that an order covers | It cannot tell them from offline work of the same hours, which the order never saw |
+| The order lists the revisions that it undid | Exact, but 16 MB for a million files, in every copy of the log |
+| Repeat the order after each author returns | The harm shows meanwhile, and somebody must be there |
+| **The folder keeps the order's description, and the author plans without those ops** | Chosen. Only the author knows when each was first acknowledged |
+
+The description comes with the snapshot by which a device plans. What it leaves out goes to quarantine, as a colleague's lost content does, so a wrong match loses nothing.
+A later rewind to before an order takes that order back. A device whose cursor had passed an order ignores it, since it saw the result.
+
+Our first version left out a whole file whose deletion was undone, and so lost its earlier move: 1 of 40 random stories ended with a conflict name. Now only a file's last ops go.
+
+A rewind lists the files that it left, as `empty` does. Its repeat had undone a file that was locked the first time.
+
 ## Left
 
-- An author who has been away since before a rewind or an `empty` sends again what it saved after the backup. Dropping those ops on the shard would lose revisions that the rewind had kept in history.
-- A repeated rewind also undoes a file that the first left for a lock, or for a colleague's save from after the backup. That save comes back as a conflict copy.
+- Gateways run during a recovery, so an author can plan before the order is repeated. It then sends again what the order undid.
 - A repeated `empty` drops no history past the first revision that a device has added meanwhile. `fsck` then names the missing blocks until `drop-history` is run.
 - A recovery run from another machine than the decider's and the backups' must be given one of those directories.
 - The log is never trimmed, like the audit log.

@@ -40,13 +40,14 @@ Seeded stories of random creations, edits, moves and deletions among four names,
 | 19 pipelines, whose log must come out as it first was | 17 | 0 |
 | 40 with a second restore before anything was sent | 16 | 0 |
 | 500 with three restores in any order, and work between | 100 | 0 |
-| 1,000 more of those, with seeds that we had not worked on | Not run | 5 |
+| 1,000 more of those, with seeds that we had not worked on | Not run | 5, and 1 once a deletion that finds its file lost is recorded too |
 | 500 with three authors, whose tree must come out the same | 72 | 72 to 79 |
 
-None of the last row lost content. Those that we read end with a conflict name or an empty directory. We expected that row to improve. Authors still send independently, and passing names add a few collisions.
+None of the last row lost content. Of 72, 35 end with a conflict name, 18 with a deleted file back, 16 with an extra empty directory, 2 with an empty one missing or elsewhere, and 1 with a file elsewhere. We expected that row to improve. Authors still send independently, and passing names add a few collisions.
 
 ## Left
 
-- In the five, a deleted file is back. We traced two. In one, the deletion met servers that lacked the file, so it became no revision and was not recorded: `TestADeletionOfAFileThatARestoreLackedOutlastsANewerOne` is marked.
-  In the other, an edit that waited through two plans became a conflict copy, and the deletion followed it there.
+- In the one, a deleted file is back after two plans that were never sent. An edit that waits so can become a conflict copy, and its deletion follows it there.
+- A colleague's move that is sent again counts as one that a deletion had not seen, and no deletion beats such a move. In 12 of the 18 an op was dropped, and in the one other that we traced the mover carried the file back.
+  Mending it needs the servers to order different authors' ops by their first commits.
 - A member who connects before an author keeps a needless copy in quarantine. Dropping it when the content returns is wrong: a second restore can make it the only one.
