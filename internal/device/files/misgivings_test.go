@@ -194,3 +194,24 @@ func TestALockThatItsWriterDeletesUndoesNoDeletion(t *testing.T) {
 		require.Empty(t, a.tree())
 	})
 }
+
+func TestAnEditThatItsEditorDeletesAtOnceIsInHistory(t *testing.T) {
+	for name, meet := range map[string]func(editor *member){
+		"read":  func(editor *member) { editor.read("doc") },
+		"saved": func(editor *member) { editor.write("doc", "mine") },
+	} {
+		t.Run(name, func(t *testing.T) {
+			inBubble(t, func(t *testing.T, s *servers) {
+				a := s.join("a")
+				a.write("doc", "good")
+				editor := a.program()
+				meet(editor)
+				a.wait()
+				editor.open("doc", overwrite).write("edit").close()
+				editor.remove("doc")
+				a.wait()
+				require.Subset(t, s.story(), []string{"doc=edit", "-doc"})
+			})
+		})
+	}
+}
