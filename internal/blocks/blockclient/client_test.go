@@ -144,7 +144,9 @@ func TestAHungServerHoldsUpNothingAndCostsBoundedMemory(t *testing.T) {
 	for folder := range uint64(40) {
 		require.NoError(t, client.Put(t.Context(), folder, 1, block))
 		for _, l := range hung.large {
-			require.LessOrEqual(t, l.Connected().Backlog(), rpc.MaxBacklog+wire.BlockSize+1024)
+			if conn := l.Connected(); conn != nil { // One that was given up holds nothing.
+				require.LessOrEqual(t, conn.Backlog(), rpc.MaxBacklog+wire.BlockSize+1024)
+			}
 		}
 	}
 	eventually(t, hung.down)

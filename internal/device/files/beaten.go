@@ -313,12 +313,12 @@ func (c *Core) keepFirstSaveApart(k key) {
 	}
 }
 
-// keepNewFilesApart is for a directory that has moved here and was deleted elsewhere. What is new in it goes to whichever has its old name by then.
+// keepNewFilesApart is for a directory that has moved here and was deleted elsewhere. What the servers lack of it goes to whichever has its old name by then.
 func (c *Core) keepNewFilesApart(directory *file) {
 	for _, e := range c.children(directory.key) {
 		if e.isDir() {
 			c.keepNewFilesApart(e)
-		} else if e.Remote == nil && len(c.queued[e.key]) > 0 && c.queued[e.key][0].Op.Verb == wire.Op_CREATE {
+		} else if !e.Alive() {
 			c.keepFirstSaveApart(e.key)
 		}
 	}

@@ -11,7 +11,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"vouch/internal/device/files"
-	"vouch/internal/testbed/known"
 )
 
 func TestASaveThatIsShownAsACopyBecomesOneThoughTheWinnerComesToEqualIt(t *testing.T) {
@@ -157,5 +156,5 @@ func TestANewFileInAMovedDirectoryLeavesAColleaguesNewOneAlone(t *testing.T) {
 }
 
 func TestAnEditInAMovedDirectoryLeavesAColleaguesNewOneAlone(t *testing.T) {
-	known.Fails(t, "the other's edit", editBesideEqual(t, "md d;md d/s;w d/s/n", "d/s/n"))
+	require.NoError(t, editBesideEqual(t, "md d;md d/s;w d/s/n", "d/s/n"))
 }
