@@ -77,6 +77,8 @@ func (a *agent) enrol(ctx context.Context, device Node, folders ...string) error
 	for _, folder := range folders {
 		add = append(add, "--write", folder)
 	}
+	// An enrolment whose answer was lost is repeated with its token, since the name is then taken.
+	var token []byte
 	return eventually(ctx, "enrolment", func() error {
 		if exists(filepath.Join(device.State, "device.toml")) {
 			return nil
@@ -87,10 +89,14 @@ func (a *agent) enrol(ctx context.Context, device Node, folders ...string) error
 			// Its applications overwrite each other's files with noise, which is what the brake is there to stop.
 			_, _ = vouch(ctx, program, "admin", "folder", "threshold", folder, "1000000000", "--admin", a.layout.Admin)
 		}
-		token, err := vouch(ctx, program, append(append([]string{"admin"}, add...), "--admin", a.layout.Admin)...)
-		if err == nil {
-			_, err = vouch(ctx, program, "enrol", strings.TrimSpace(string(token)), "--state", device.State, "--mount", device.Mount)
+		if token == nil {
+			issued, err := vouch(ctx, program, append(append([]string{"admin"}, add...), "--admin", a.layout.Admin)...)
+			if err != nil {
+				return err
+			}
+			token = issued
 		}
+		_, err := vouch(ctx, program, "enrol", strings.TrimSpace(string(token)), "--state", device.State, "--mount", device.Mount)
 		return err
 	})
 }
