@@ -17,6 +17,11 @@ Each is `audit local -for 90s -pace 300ms`. The load is the machine's average of
 | 8501 to 8521 | `8d710dbd` | 120 to 430 | 20 passed. 8501: [an editor outlived its disk](bugs/an-editor-outlives-its-disk.md) |
 | 8531 to 8533 | `d96ff481` | Up to 500 | Two passed. The third was stopped, with no violation printed, as 8522 had been |
 | 8601 to 8630 | `8bde4afb` | About 200 to 350 | 27 passed. [8612, 8622 and 8627](bugs/left-by-the-last-seeds.md) did not |
+| 9101 to 9105 | `14687084` | 90 to 800 | 4 passed, the first with `-for 40s`. 9102: [healthy saves were held](bugs/a-starting-sibling-passed-for-a-producer.md) |
+| 9106 to 9113 | `48f6c951` | 80 to 600 | All passed |
+| 9114 | `4fe5440c` | 105 | [An older revision showed under a new name](bugs/left-by-the-last-seeds.md) |
+| 9115 to 9117 | `ed17e757`, `fbfeb718` | 75 to 500 | 1 passed. 9115: [an edit was left out of history](bugs/an-edit-passed-for-a-stump.md), and [a healthy copy was quarantined](bugs/left-by-the-last-seeds.md). 9117: a power cut took an enrolment's answer, and the agent kept asking for a new token. It now repeats the enrolment |
+| 9118 to 9121 | `fbfeb718` with the change of `14e7ed51` | 300 to 440 | All passed, the last with `-for 40s -pace 600ms` |
 
 ## The campaign
 
