@@ -85,10 +85,11 @@ func (c *Core) noteLateJournal(journal *file) {
 
 // dropOwnStump runs before a program removes a name. What it has only just closed there was not meant to last,
 // unless that was an edit: a tool that cleans up after a failure has neither read its output nor saved it before.
+// Nor has it written through several handles.
 func (c *Core) dropOwnStump(p Process, directory Node, name string) {
 	c.locked(func() {
 		for _, h := range c.awaited {
-			if n := h.node; h.opener == p && n.work != nil && !n.work.synced && len(n.names) == 1 {
+			if n := h.node; h.opener == p && n.work != nil && !n.work.synced && !n.work.BuiltOn && len(n.names) == 1 {
 				if e, _ := c.child(directory, name); e == c.entryOf(n) && !h.use.program.Edits(c.targetOf(e)) {
 					n.work.ended, h.use.consumed = n.work.ended.Worse(held.Deleted), nil // It may be a mere lock, which stands in for nothing.
 				}

@@ -215,3 +215,21 @@ func TestAnEditThatItsEditorDeletesAtOnceIsInHistory(t *testing.T) {
 		})
 	}
 }
+
+func TestAFileWrittenThroughTwoHandlesIsDeletedWithoutATrace(t *testing.T) {
+	inBubble(t, func(t *testing.T, s *servers) {
+		a := s.join("a")
+		a.write("doc", "all that there was")
+		a.wait()
+		p := a.as(newEditor())
+		fates.Store(p.process, finished.Status{})
+		first := p.open("doc", overwrite).write("one")
+		second := p.open("doc", os.O_WRONLY|os.O_APPEND).write("two")
+		first.close()
+		second.close()
+		p.remove("doc")
+		a.wait()
+		require.Empty(t, a.tree())
+		require.Empty(t, a.problemPaths())
+	})
+}
