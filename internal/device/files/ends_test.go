@@ -206,3 +206,24 @@ func TestACutFileThatSpoilsNothingIsMarked(t *testing.T) {
 		require.Zero(t, a.Status().Held)
 	})
 }
+
+func TestRoomThatWasNeverFilledReplacesNoWholeFile(t *testing.T) {
+	for way, replace := range waysToReplace {
+		t.Run(way, func(t *testing.T) {
+			inBubble(t, func(t *testing.T, s *servers) {
+				a, b := withPicture(s)
+				zeros := string(make([]byte, 5000))
+				a.write("disk", "of no known format")
+				a.write("disk", zeros)
+				replace(a, b, zeros)
+				settle(a, b)
+				require.Equal(t, oldPicture, b.read("pic"))
+				require.Equal(t, zeros, b.read("disk"))
+				require.Equal(t, 1, a.Status().Held)
+				a.program().open("pic", os.O_RDWR).write(oldPicture).close()
+				settle(a, b)
+				require.Equal(t, oldPicture+zeros[len(oldPicture):], b.read("pic"))
+			})
+		})
+	}
+}

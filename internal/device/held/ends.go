@@ -18,6 +18,8 @@ type Shape struct {
 	format.Finding
 	size int64
 	head string
+	// isBlank has zeros at both ends, as room that was reserved and never filled does.
+	isBlank bool
 }
 
 // ShapeOf finds no format in what cannot be read.
@@ -27,7 +29,19 @@ func ShapeOf(r io.ReaderAt, size int64) Shape {
 	if err == nil && (found.Format != "" || size < format.Telling) {
 		head, _ = io.ReadAll(io.NewSectionReader(r, 0, min(size, format.Telling)))
 	}
-	return Shape{found, size, string(head)}
+	return Shape{found, size, string(head), found.Format == "" && size > 0 && hasZerosAt(r, 0, size) && hasZerosAt(r, max(0, size-blankSpan), size)}
+}
+
+const (
+	blankSpan = 512
+	emptyTar  = 10240 // An archive of no members is so many zeros.
+)
+
+func hasZerosAt(r io.ReaderAt, at, size int64) bool {
+	var span [blankSpan]byte
+	want := min(size-at, blankSpan)
+	got, _ := r.ReadAt(span[:want], at)
+	return int64(got) == want && span == [blankSpan]byte{}
 }
 
 // Survey finds the shape of a draft once, for whoever asks first.
@@ -57,17 +71,19 @@ func (s *Survey) Found() Shape {
 // IsUnderWay is false for nil.
 func (s *Survey) IsUnderWay() bool { return s != nil && !s.isDone.Load() }
 
-// MayBeCut allows for content that is too short to show its format.
+// MayBeCut allows for content that is too short or too blank to show its format.
 func (s Shape) MayBeCut() bool {
-	return s.End == format.Cut || s.size < format.Telling && s.size == int64(len(s.head))
+	return s.End == format.Cut || s.isBlank || s.size < format.Telling && s.size == int64(len(s.head))
 }
 
 // Spoils reports a cut file in the place of one that may be whole.
 func (s Shape) Spoils(old Shape) bool {
 	if s.End == format.Cut {
 		return old.size > 0 && old.End != format.Cut
+	} else if s.isBlank && s.size == emptyTar && old.Format == "tar" {
+		return false
 	}
-	return s.MayBeCut() && old.Format != "" && old.End != format.Cut && strings.HasPrefix(old.head, s.head)
+	return s.MayBeCut() && old.Format != "" && old.End != format.Cut && (s.isBlank || strings.HasPrefix(old.head, s.head))
 }
 
 // Unseen stands for content that is not at hand.
