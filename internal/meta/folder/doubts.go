@@ -19,11 +19,22 @@ func (w *writer) doubtOn(previous, next *wire.Revision) *wire.Doubt {
 	case !writes || !bytes.Equal(next.Id, w.op.Id):
 		return next.Doubt
 	case w.op.Origin != nil:
-		return nil
+		return w.lastDoubtOf(next.File, w.op.Origin.Content)
 	case w.op.Doubt == nil && !next.WroteContent():
 		return previous.GetDoubt()
 	}
 	return doubt.OnSave(w.op.Doubt, w.device, previous, w.latestOf(next.File))
+}
+
+// lastDoubtOf returns the mark that a file's content had when it was replaced or deleted. origin is a position that holds it.
+func (v view) lastDoubtOf(file, origin uint64) *wire.Doubt {
+	content := kv.Load[wire.LogEntry](v, v.logKey(origin)).GetRevision().GetContentId()
+	for r := range v.recentOf(file) {
+		if !r.Deleted && bytes.Equal(r.ContentId, content) {
+			return r.Doubt
+		}
+	}
+	return nil
 }
 
 // doubtAfter returns a file's mark after a change of attributes. That speaks only of content, and of a mark, that its author had.
@@ -39,22 +50,29 @@ func (w *writer) changesDoubt(op *wire.Op) bool {
 	return w.format >= formats.Doubts && op.Verb == wire.Op_SET_ATTRIBUTES && op.Doubt != nil
 }
 
-// warnHolder lets a new reason, and nothing else, pass another device's lock: its holder is about to build on that content.
+// warnHolder lets a change of a mark, and nothing else, pass another device's lock: its holder is about to build on that content.
 func (w *writer) warnHolder(op *wire.Op, s subject) *wire.Memo {
 	next := successor(s.head)
-	if next.Doubt = w.doubtAfter(op, s); next.Doubt == nil || next.Doubt.EqualVT(s.head.Doubt) {
+	if next.Doubt = w.doubtAfter(op, s); next.Doubt.EqualVT(s.head.Doubt) {
 		return nil
 	}
 	return w.carry(op, s, next)
 }
 
-// latestOf lists a few of a file's revisions, newest first, back to when it was last deleted.
+// latestOf is recentOf, back to when the file was last deleted.
 func (v view) latestOf(file uint64) iter.Seq[*wire.Revision] {
+	return func(yield func(*wire.Revision) bool) {
+		v.recentOf(file)(func(r *wire.Revision) bool { return !r.Deleted && yield(r) })
+	}
+}
+
+// recentOf lists a few of a file's revisions, newest first.
+func (v view) recentOf(file uint64) iter.Seq[*wire.Revision] {
 	return func(yield func(*wire.Revision) bool) {
 		_, node := v.node(file)
 		for seq, left := node.GetSeq(), doubt.Lookback; seq != 0 && left > 0; left-- {
 			entry := kv.Load[wire.LogEntry](v, v.logKey(seq)) // Nil once it has expired.
-			if entry == nil || entry.Revision.Deleted || !yield(entry.Revision) {
+			if entry == nil || !yield(entry.Revision) {
 				return
 			}
 			seq = entry.Replaces

@@ -86,3 +86,34 @@ func TestALateMarkPassesALockAndChangesNothingElse(t *testing.T) {
 	require.True(t, saved.Attributes.EqualVT(marked.Attributes))
 	w.do("dev2", w.write(saved, "the holder's"), wire.Outcome_APPLIED)
 }
+
+func TestAcceptingAMarkPassesALock(t *testing.T) {
+	w := newWorld(t)
+	playDoubts(w, "dev2 blind")
+	w.lock("dev2", "f")
+	marked := w.at("f")
+	op := w.on(marked, wire.Op_SET_ATTRIBUTES)
+	op.Doubt = &wire.Doubt{}
+	require.Nil(t, w.apply(op).Doubt)
+	w.do("dev2", w.write(marked, "the holder's"), wire.Outcome_APPLIED)
+}
+
+func TestContentThatIsBroughtBackHasTheMarkThatItLastHad(t *testing.T) {
+	for _, steps := range []string{"dev2 cut", "dev2 blind", "dev2 save, dev2 late", "dev2 cut, dev1 accept", "dev2 cut, dev2 save"} {
+		for _, deletes := range []bool{true, false} {
+			w := newWorld(t)
+			playDoubts(w, steps)
+			was := w.at("f")
+			harm := w.write(was, "other")
+			if deletes {
+				harm = w.on(was, wire.Op_DELETE)
+			}
+			op := w.write(w.apply(harm), "")
+			op.Content, op.Attributes, op.Origin = was.Content, was.Attributes, &wire.Origin{Content: was.Seq}
+			if !was.WroteContent() {
+				op.Origin.Content--
+			}
+			require.True(t, was.Doubt.EqualVT(w.apply(op).Doubt), "%s, deleted: %t", steps, deletes)
+		}
+	}
+}
