@@ -17,3 +17,15 @@ Six now read first, and one accepts. The random tests there allow this one messa
 
 **Left.** A late mark is dropped if a colleague has saved on top by then. An overwrite after more than 32 of the device's own revisions is not marked.
 Marks made before every metadata server is upgraded are dropped.
+
+## What a second person found
+
+| Find | Rule now |
+|---|---|
+| Deleting a doubted file and restoring it ended its mark in silence, as any rewind did | Content that is brought back has the mark that it last had |
+| `accept` of a locked file exited 0, and was then undone | Any change of a mark passes a lock |
+| The printed command was escaped a second time if its name had a control character. It then named another file, and with a quote in the name the shell ran part of that | Such a word is written as `$'…'`, which is all printable |
+| A directory whose deletions were braked or unsent was `synced` | It answers for what was deleted in it |
+
+A hidden program that reloads a colleague's save and then saves is marked, since its backup makes the same calls.
+`TestOnePersonNeverConflicts` expects just that mark where programs are hidden, and none from an editor that is started anew.

@@ -12,6 +12,7 @@ import (
 	"vouch/internal/device/files"
 	"vouch/internal/device/report"
 	"vouch/internal/device/watch"
+	"vouch/internal/wire"
 )
 
 // overwritten has a replace b's save of d/doc unread, with c looking on.
@@ -126,6 +127,19 @@ func TestAFileSaysItsState(t *testing.T) {
 			require.Empty(t, listed)
 			return err
 		})
+	})
+}
+
+func TestOnlyWhatTheBrakeStopsIsBraked(t *testing.T) {
+	inBubble(t, func(t *testing.T, s *servers) {
+		_, b, _ := overwritten(s, func(a *member) { a.write("plain", "x"); a.write("harmed", "x") })
+		s.defers.Store(&wire.Deferral{Reason: wire.Braked})
+		b.rewrite("harmed", "y")
+		b.remove("d/doc")
+		time.Sleep(time.Minute)
+		for name, want := range map[string]string{"harmed": "braked", "d": "braked", "plain": "synced"} {
+			require.Equal(t, want, b.state(name), name)
+		}
 	})
 }
 

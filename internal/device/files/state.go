@@ -8,6 +8,7 @@ import (
 	"vouch/internal/device/outbox"
 	"vouch/internal/device/report"
 	"vouch/internal/doubt"
+	"vouch/internal/wire"
 )
 
 // StateOf says how it stands with the file or the directory at a path.
@@ -64,7 +65,7 @@ func (c *Core) stateBeneath(top *file) report.State {
 		if k.folder != f || state <= atBest {
 			return
 		}
-		if e := c.get(k); e != nil && c.within(e, top) && c.stateOf(e) != report.StateIgnored {
+		if e := c.get(k); e != nil && c.wasWithin(e, top) && c.stateOf(e) != report.StateIgnored {
 			state = min(state, c.stateOf(e))
 		}
 	}
@@ -78,4 +79,12 @@ func (c *Core) stateBeneath(top *file) report.State {
 		add(key{f, id}, report.StateDoubted)
 	}
 	return state
+}
+
+// wasWithin is within, but also for what has been deleted there. Such places may form a ring.
+func (c *Core) wasWithin(e, directory *file) bool {
+	for left := 2 * wire.MaxDepth; left > 0 && e != nil && e != directory && whereabouts(e) != nil; left-- {
+		e = c.get(key{e.folder, whereabouts(e).Directory})
+	}
+	return e == directory
 }
