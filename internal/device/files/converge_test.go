@@ -52,6 +52,7 @@ type crowd struct {
 	members []*member
 	owed    map[string]bool
 	written int
+	blind   []*member // Those who may have written over a file, or put another in its place.
 	// With unfinished set, some files stay open for a while, and some writers die.
 	unfinished bool
 	writers    map[*member][]*openFile
@@ -132,6 +133,9 @@ func (c *crowd) change(m *member) {
 	}
 	if *trace && err == nil {
 		c.t.Logf("%s %s %q %q %s", m.name, what, name, other, text)
+	}
+	if err == nil && !slices.Contains([]string{"append", "mkdir", "remove", "symlink", "chmod", "nothing"}, what) {
+		c.blind = append(c.blind, m)
 	}
 	require.NoError(c.t, m.Audit())
 	after := m.tree()
@@ -216,13 +220,20 @@ func (c *crowd) requireConverged(s *servers) {
 	for _, m := range c.members {
 		status := m.Status()
 		expected := func(p report.Problem) bool {
-			return c.unfinished && strings.Contains(p.Message, "came back and appended") || strings.Contains(p.Message, "because it replaced a save by")
+			return c.unfinished && strings.Contains(p.Message, "came back and appended") || c.tellsOfBlindSave(m, p)
 		}
 		require.Len(c.t, slices.DeleteFunc(status.Problems, expected), status.Quarantined, m.name)
 		require.True(c.t, c.unfinished || status.Quarantined == 0, "%s: %+v", m.name, status)
 		require.Zero(c.t, status.Incoming+status.Repaired+status.Open, "%s: %+v", m.name, status)
 		require.Equal(c.t, modes(c.members[0], shown), modes(m, shown))
 	}
+}
+
+// tellsOfBlindSave reports whether a problem tells m, as its loser, of a colleague who has changed a file without reading it.
+func (c *crowd) tellsOfBlindSave(m *member, p report.Problem) bool {
+	return slices.ContainsFunc(c.blind, func(author *member) bool {
+		return author != m && strings.HasPrefix(p.Message, fmt.Sprintf("%s's save is doubted, because it replaced a save by %s that", author.name, m.name))
+	})
 }
 
 func modes(m *member, of tree) map[string]fs.FileMode {

@@ -36,6 +36,7 @@ type document struct {
 	surprises, settled int // Now, and when the device last caught up with no save under way.
 	current            []byte
 	saving             bool
+	isArriving         bool // A colleague has saved it since the device last caught up.
 	wasRead, isMissed  bool // On the device, whose last reading may lack a colleague's save.
 	sent               []*edit
 	openedBy           []*knowledge // Those who opened it and read nothing.
@@ -102,7 +103,7 @@ func (c *editChecker) finishing(data []byte) {
 func (c *editChecker) colleagueSaves(name string, m mark, data []byte) {
 	d := c.document(name)
 	d.surprise()
-	d.isMissed = d.wasRead
+	d.isArriving, d.isMissed = true, d.wasRead
 	c.finishing(data)
 	c.theirs[m], c.owed[m] = true, name
 }
@@ -126,7 +127,13 @@ func (c *editChecker) excuse(gone marks) {
 // looked hears that any program on the device has read a document.
 func (c *editChecker) looked(name string) {
 	d := c.document(name)
-	d.wasRead, d.isMissed = true, !d.calm()
+	d.wasRead, d.isMissed = true, d.isArriving || d.isMissed && !d.calm() // The name may show a stale save.
+}
+
+// mayHaveLooked hears of an open that could read, which counts unless its program is stale.
+func (c *editChecker) mayHaveLooked(name string) {
+	d := c.document(name)
+	d.wasRead, d.isMissed = true, d.isArriving || d.isMissed
 }
 
 func (c *editChecker) read(name string, by *knowledge, data []byte) {
@@ -273,7 +280,7 @@ func (c *editChecker) caughtUp(living map[string]published) {
 				c.unopposed[e.mark] = name
 			}
 		}
-		d.settled, d.current, d.sent, d.openedBy = d.surprises, living[name].data, nil, nil
+		d.settled, d.current, d.sent, d.openedBy, d.isArriving = d.surprises, living[name].data, nil, nil, false
 	}
 }
 

@@ -96,8 +96,7 @@ func opening(name string, flags int) step {
 		s.judge.taking(s.edit, s.servers.files())
 		if name == s.name && flags&os.O_RDWR != 0 {
 			s.by.mayHaveRead = s.by.mayHaveRead || !s.inChild
-			d := s.judge.document(name)
-			d.wasRead, d.isMissed = true, d.isMissed || !d.calm()
+			s.judge.mayHaveLooked(name)
 		}
 		file, err := s.client.open(s.writer, name, flags)
 		if err == nil {
