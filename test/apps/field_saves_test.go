@@ -225,9 +225,17 @@ func TestOnePersonNeverConflicts(t *testing.T) {
 	require.Len(t, requireUntroubled(t, bed), 1)
 
 	// The same person walks to the other machine, and back.
+	for _, d := range []testbed.Device{b, a, b, a} {
+		sh(t, d, "vim -es -u NONE -c 'normal omore' -c wq f")
+		require.Len(t, requireUntroubled(t, bed), 1)
+	}
 	for _, d := range []testbed.Device{b, a, b} {
 		d.Write("f", d.Read("f")+d.Name)
 		bed.Sync()
+	}
+	if testbed.AsUser() { // A hidden program's reload makes the same calls as its backup.
+		require.Equal(t, "it replaced a save by dev1 that its program was not seen to read", doubtOn(a, "f"))
+		a.Run("accept", a.Path("f")).OK()
 	}
 	require.Len(t, requireUntroubled(t, bed), 1)
 }

@@ -117,11 +117,7 @@ func TestAChildReadsForAProgramThatHasManyFilesOpen(t *testing.T) {
 
 func TestAPromptThatShowsGitsStatusHasReadNoFile(t *testing.T) {
 	need(t, "git")
-	want := replaced
-	if testbed.AsUser() { // A hidden command is not known for git.
-		want = keptBeside
-	}
-	require.Equal(t, want, race(t, "mkdir d; echo first >d/f; git init -q; git add d", "touch d/f; dirty=$(git status --porcelain)", "echo mine >d/f"))
+	require.Equal(t, replaced, race(t, "mkdir d; echo first >d/f; git init -q; git add d", "touch d/f; dirty=$(git status --porcelain)", "echo mine >d/f"))
 }
 
 func TestAShellKnowsWhatItTakesInAndNotWhatItOnlyWrote(t *testing.T) {
