@@ -29,7 +29,17 @@ One run of each command on a two-device demo, after the file had been edited by 
 
 The second row is the one needless mark: its twin copies back an older file. Where programs are hidden, a pipe or `$(cat f)` may be marked too.
 
-**What it costs.** An old copy that is put back after a *newer* copy of the file was made used to be a conflict copy if its path was followed. It is now a mark.
+## An old copy beside a newer one
+
+The rule first made a mere mark of `cp f new; cp old f`, which had been a conflict copy.
+
+| Option | Result |
+|---|---|
+| No copy outdates another | Rejected by reading: one old backup would turn every later `jq f >$t; mv $t f` into a conflict |
+| Keep a path's last copy to each of 8 places, and have a copier that names one work for its maker | Chosen. Seven rows of `test/apps/doubts_test.go` are copies again, and the newer copy may still come back. It needs the operands of `cp` and six like it, in 120 lines |
+
+**What it still costs.** After a newer copy, an old one that comes back through any other program, as in `cat old >f`, is only marked. So is a copy of a copy.
 
 Two rows of `test/apps/seen_test.go` gained a copy. The campaign's checker no longer promises a stranger no conflict once its device has missed a save (seeds 1039 and 1101),
 and its round with files held open now opens the peer's save first (seed 26).
+At first it also excused any reading during a race, even with no colleague. It now needs a colleague's save that the reading may lack; 2,500 faults among editors pass.

@@ -82,6 +82,13 @@ var oldTextComesBack = []typed{
 	{"sed -i.bak s/first/mine/ f", "mv f.bak f", aCopy},
 	{"tar czf x.tgz f", "tar xf x.tgz", aCopy},
 	{look, `python3 -c 'open("f", "w+").write("pasted")'`, aCopy},
+	{copyOut, "cp f $OUT/z; cp $OUT/x f", aCopy},
+	{copyOut, "set +m; cp f $OUT/z; mv $OUT/x f; true", aCopy},
+	{copyOut, "cat f | wc; rsync $OUT/x f", aCopy},
+	{"cp -r . $OUT/old", "cp -r . $OUT/new; cp $OUT/old/f .", aCopy},
+	{"rsync -a ./ $OUT/old", "rsync -a ./ $OUT/new; rsync -ac $OUT/old/ .", aCopy},
+	{"sed s/first/mine/ f >$OUT/x", "cp f $OUT/z; cp $OUT/x f", map[bool]sign{false: aCopy, true: aMark}[testbed.AsUser()]}, // Its output may be hidden.
+	{"cp f old", "cp f new; cp old f", aCopy},
 	{look, `grep -rq theirs .; echo pasted >f`, aMark},
 	{copyOut, "cp f $OUT/z; cp $OUT/y f", aMark},
 	{copyOut, "set +m; cp f $OUT/z; cp $OUT/y f", aMark},
@@ -117,6 +124,9 @@ var newContent = []typed{
 	{"echo new >$OUT/x", "install $OUT/x f", aMark},
 	{"echo new >$OUT/f; tar cf x.tar -C $OUT f", "tar xf x.tar", aMark},
 	{look, `sh -c "sort -r f >$OUT/t; cp $OUT/t f"`, aMark},
+	{copyOut, "cp f $OUT/z; echo more >>$OUT/z; cp $OUT/z f", aMark},
+	{copyOut, "cp f $OUT/x; echo more >>$OUT/x; cp $OUT/x f", aMark},
+	{"cp f $OUT", "cp f $OUT/f; echo more >>$OUT/f; cp $OUT/f .", aMark},
 	{"echo new >x", "ln -f x f", aMark},
 	{"rsync f $OUT/x", "rsync f $OUT/x; echo more >>$OUT/x; rsync $OUT/x f", aMark},
 	{"seq 1 >f; " + look, "seq 2 >f", aCopy},
@@ -165,4 +175,19 @@ func TestTheCommandThatStatusGivesUndoesADoubtedSave(t *testing.T) {
 	require.Equal(t, "theirs", a.Read(name))
 	require.Empty(t, doubtOn(a, name))
 	require.Empty(t, b.Status().Problems)
+}
+
+func TestEachRoundOfCopyingOutAndBackIsJudgedByItsOwnCopy(t *testing.T) {
+	need(t, "rsync")
+	bed, a, b := pair(t)
+	outside := t.TempDir()
+	pull, push := fmt.Sprintf("rsync -aI ./ %q", outside), fmt.Sprintf("echo mine >>%q/f; rsync -ac %[1]q/ .", outside)
+	const theirs = "echo theirs >>f"
+	for copies, steps := range [][]string{{theirs, pull, push, theirs, pull, push}, {theirs, pull, theirs, push}} {
+		for _, step := range steps {
+			sh(t, map[bool]testbed.Device{true: b, false: a}[step == theirs], step)
+			bed.Sync()
+		}
+		require.Len(t, settle(t, bed), 1+copies)
+	}
 }

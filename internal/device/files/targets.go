@@ -16,7 +16,8 @@ import (
 
 // targetOf describes an entry's last save, under the name by which its writer knows it.
 func (c *Core) targetOf(e *file) seen.Target {
-	t := seen.Target{Path: c.pathOf(e.folder, cmp.Or(e.Intended, whereabouts(e))), File: e.id, Version: entry.VersionOf(e.Saved)}
+	place := cmp.Or(e.Intended, whereabouts(e))
+	t := seen.Target{Path: c.pathOf(e.folder, place), Name: string(place.GetName()), File: e.id, Version: entry.VersionOf(e.Saved)}
 	if copy(t.Revision[:], e.Agreed.GetParent()); e.Unsent != nil {
 		copy(t.Revision[:], e.Unsent.Op)
 	}

@@ -16,6 +16,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"vouch/internal/device/finished"
+	"vouch/internal/device/seen"
 	"vouch/internal/device/vfs"
 )
 
@@ -170,6 +171,9 @@ func (t *Table) Describe(p vfs.Process) (info vfs.ProcessInfo, alive bool) {
 	}
 	info.BacksUp, info.IsViewer = backsUp(executable), isViewer(executable)
 	info.ShowsText, info.Copies, info.Compares = showsText(executable), copies(executable), nameOf(executable) == "rsync"
+	if writesLastOperand.MatchString(nameOf(executable)) {
+		info.Operands = func() seen.Operands { return operandsOf(p) }
+	}
 	info.Descriptors = func() map[int]string { return descriptorsOf(p) }
 	return info, true
 }

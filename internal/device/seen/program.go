@@ -25,6 +25,7 @@ type Program struct {
 	isStandIn bool
 
 	inlet, output stream
+	named         Operands
 	input         saver            // Of the file that it has last taken in, until its next save.
 	chosen        uint64           // The file whose conflict copy it last took in.
 	source        *Program         // The reader that its latest change works for. See Program.BeginOverwrite.

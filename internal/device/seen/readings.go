@@ -1,5 +1,10 @@
 package seen
 
+import (
+	"cmp"
+	"slices"
+)
+
 // Text passes between programs in ways that cannot be followed, such as the clipboard. So a program
 // that has not known a file works for the last one on its device that read it, which may have ended long ago.
 
@@ -16,7 +21,10 @@ type reading struct {
 type readings struct{ last, copied reading }
 
 // pathReadings allows for rsync, which reads a file alike to copy it and to replace it. Its own writes go by those before its reading.
-type pathReadings struct{ now, before readings }
+type pathReadings struct {
+	now, before readings
+	copies      []reading // The last to each place, oldest first.
+}
 
 func (r readings) both() []reading { return []reading{r.copied, r.last} }
 
@@ -45,7 +53,12 @@ func (r reading) isCurrent(t Target) bool {
 func (p *Program) readingsOf(t Target) readings {
 	all, _ := p.table.readings.Peek(t.Path)
 	if last := all.now.last.reader; p.info.Compares && last != nil && last.info.Compares && last.info.Image == p.info.Image {
-		return all.before
+		all.now = all.before
+	}
+	if slices.ContainsFunc(all.copies, func(old reading) bool { return old.isBehind(t) }) {
+		if given := p.givenCopy(all.copies, t); given.reader != nil {
+			all.now.copied = given
+		}
 	}
 	return all.now
 }
@@ -57,17 +70,22 @@ func (p *Program) noteReading(t Target) (counts bool) {
 		return true
 	}
 	before := p.readingsOf(t)
-	all := pathReadings{now: readings{reading{p, p.table.now()}, before.copied}}
+	all, _ := p.table.readings.Peek(t.Path)
+	all.now, all.before = readings{reading{p, p.table.now()}, before.copied}, readings{}
+	counts = !p.info.Compares || before.behind(t) == nil
 	if p.isFilter() || p.info.Copies {
-		all.now.copied = all.now.last
-	} else if p.info.ShowsText && p.info.HasTerminal && before.copied.isBehind(t) && !p.isInJobOf(before.copied.reader) {
-		all.now.copied = reading{}
+		all.now.copied, all.copies = all.now.last, p.withCopy(all.copies, t, counts)
+	} else if p.info.ShowsText && p.info.HasTerminal {
+		ends := func(old reading) bool { return old.isBehind(t) && !p.isInJobOf(old.reader) }
+		if all.copies = slices.DeleteFunc(all.copies, ends); ends(before.copied) {
+			all.now.copied = reading{}
+		}
 	}
 	if p.info.Compares {
 		all.before = before
 	}
 	p.table.readings.Add(t.Path, all)
-	return !p.info.Compares || before.behind(t) == nil
+	return counts
 }
 
 // noteRelay has a filter's output hold what a child has read for it, as that of diff3 does.
@@ -88,12 +106,19 @@ func (p *Program) BeginOverwrite(t Target) {
 		p.table.readings.Remove(t.Path)
 	} else if reader := r.behind(t); reader != nil {
 		p.source = reader.standIn(t)
-		for _, old := range []*reading{&r.copied, &r.last} {
-			if old.reader == reader {
-				old.reader = p.source
-			}
+		all, _ := p.table.readings.Peek(t.Path)
+		for i := range all.copies {
+			all.copies[i].pass(reader, p.source)
 		}
-		p.table.readings.Add(t.Path, pathReadings{now: r})
+		r.copied.pass(reader, p.source)
+		r.last.pass(reader, p.source)
+		p.table.readings.Add(t.Path, pathReadings{now: r, copies: all.copies})
+	}
+}
+
+func (r *reading) pass(from, to *Program) {
+	if r.reader == from {
+		r.reader = to
 	}
 }
 
@@ -102,8 +127,13 @@ func (p *Program) standIn(t Target) *Program {
 	if p.isStandIn {
 		return p
 	}
-	q := &Program{table: p.table, process: p.process, info: p.info, parent: p.parent, output: p.output, isStandIn: true}
 	known, _ := p.own(t)
+	return p.standInKnowing(t, known)
+}
+
+func (p *Program) standInKnowing(t Target, known Record) *Program {
+	q := &Program{table: p.table, process: p.process, info: p.info, parent: p.parent, output: p.output, named: p.named, isStandIn: true}
+	known.File = cmp.Or(known.File, t.File)
 	known.Path, q.info.Stamp, q.info.IsShell = t.Path, gone, false
 	known.endCopy()
 	q.list(&dated{Record: known})
@@ -113,7 +143,7 @@ func (p *Program) standIn(t Target) *Program {
 // noteMovedAway ends a mere look's hold on a path, if the content that it missed is kept elsewhere.
 func (t *Table) noteMovedAway(from Target) {
 	if all, _ := t.readings.Peek(from.Path); all.now.last.isBehind(from) {
-		t.readings.Add(from.Path, pathReadings{now: readings{copied: all.now.copied}})
+		t.readings.Add(from.Path, pathReadings{now: readings{copied: all.now.copied}, copies: all.copies})
 	}
 }
 

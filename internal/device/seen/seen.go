@@ -26,6 +26,7 @@ type Version struct {
 // Target is a file as a program meets it.
 type Target struct {
 	Path uint64 // A hash.
+	Name string // The last in it.
 	File uint64 // Its id, which it keeps when it is moved.
 	Version
 	Revision ID    // The revision or op that holds it.

@@ -40,6 +40,8 @@ type ProcessInfo struct {
 	Rests func() bool
 	// Descriptors returns what it has open just now, by number: a path, or the name of a pipe. It may be nil.
 	Descriptors func() map[int]string
+	// Operands is nil unless its command line says what it copies, and where to.
+	Operands func() Operands
 }
 
 const (

@@ -1,0 +1,45 @@
+package process
+
+import (
+	"fmt"
+	"os"
+	"path"
+	"regexp"
+	"slices"
+	"strings"
+
+	"vouch/internal/device/seen"
+	"vouch/internal/device/vfs"
+)
+
+// writesLastOperand matches the commands that copy from their other operands.
+var writesLastOperand = regexp.MustCompile(`^(cp|mv|install|rsync|convert|magick|ffmpeg)$`)
+
+// maxOperands bounds the work for each file of a command that is given thousands.
+const maxOperands = 16
+
+// operandsOf leaves a hidden program's paths relative.
+func operandsOf(p vfs.Process) (operands seen.Operands) {
+	words := strings.Split(strings.TrimSuffix(argumentsOf(p), "\x00"), "\x00")
+	output := len(words) - 1
+	for output > 0 && strings.HasPrefix(words[output], "-") {
+		output--
+	}
+	if i := slices.Index(words, "-t"); i > 0 && slices.Contains([]string{"cp", "mv", "install"}, path.Base(words[0])) {
+		output = i + 1
+	}
+	directory, _ := os.Readlink(fmt.Sprintf("/proc/%d/cwd", p))
+	for i, word := range words {
+		if i == 0 || strings.HasPrefix(word, "-") {
+			continue
+		} else if !path.IsAbs(word) {
+			word = path.Join(directory, word)
+		}
+		if word = strings.Clone(path.Clean(word)); i == output {
+			operands.To = word
+		} else if len(operands.From) < maxOperands {
+			operands.From = append(operands.From, word)
+		}
+	}
+	return operands
+}
