@@ -60,7 +60,8 @@ func requireSigns(t *testing.T, alone bool, rows []typed) {
 			row.want = noSign
 		} else if testbed.AsUser() && got == aMark && row.want == noSign && (strings.Contains(row.after, " f | ") || strings.Contains(row.after, "$(")) {
 			continue // Its pipe is hidden, and only the order in which its commands start may give that away.
-		} else if got == noSign && strings.HasPrefix(row.after, "set +m; cat f | wc") {
+		}
+		if !alone && got == noSign && strings.HasPrefix(row.after, "set +m; cat f | wc") {
 			known.Races(t, "a pipe that was being laid", errors.New("a pipe that was being laid passed for the shell's own reading"))
 			continue
 		}
