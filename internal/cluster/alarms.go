@@ -34,7 +34,7 @@ func (a *Admin) GiveUpHeld(ctx context.Context, devices []string) (left error) {
 			continue
 		case list.GetCount() == 0:
 		case connected[device] != nil:
-			err = rpc.Errorf(rpc.Invalid, "%s is connected and still holds files, so that alarm stays: accept them, or have its person discard them", device)
+			err = rpc.Errorf(rpc.Invalid, "%s is connected and still holds files, so that alarm stays: accept or quarantine them", device)
 		default:
 			err = a.Meta.Accept(ctx, &wire.AcceptOrder{Device: device, GiveUp: true})
 		}

@@ -154,7 +154,7 @@ func (c *console) clear(ctx context.Context, r *http.Request) (next string, _ er
 	return devicePage(name), err
 }
 
-// accept is for the files as the form showed them.
+// accept, or quarantine, is for the files as the form showed them.
 func (c *console) accept(ctx context.Context, r *http.Request) (next string, _ error) {
 	list, err := c.admin.Meta.Held(ctx, r.FormValue("name"))
 	if err != nil {
@@ -163,9 +163,12 @@ func (c *console) accept(ctx context.Context, r *http.Request) (next string, _ e
 	ticked := r.Form["version"]
 	files := slices.DeleteFunc(list.Files, func(f *wire.HeldFile) bool { return !slices.Contains(ticked, fmt.Sprint(f.Version)) })
 	if len(ticked) == 0 {
-		return "", rpc.Errorf(rpc.Invalid, "Nothing was accepted: tick the files first.")
+		return "", rpc.Errorf(rpc.Invalid, "Nothing was done: tick the files first.")
 	} else if len(files) < len(ticked) {
-		return "", rpc.Errorf(rpc.Invalid, "Nothing was accepted: some of those files have changed, or are no longer held. Load the device's page again.")
+		return "", rpc.Errorf(rpc.Invalid, "Nothing was done: some of those files have changed, or are no longer held. Load the device's page again.")
+	}
+	for _, f := range files {
+		f.Quarantine = r.Form.Has("quarantine")
 	}
 	return devicePage(list.Device), c.admin.Meta.Accept(ctx, &wire.AcceptOrder{Device: list.Device, Files: files})
 }

@@ -17,5 +17,5 @@ func (s *Server) folders(ctx context.Context, c *session, _ *wire.Empty) (*wire.
 }
 
 func (s *Server) tellHeld(ctx context.Context, c *session, held *wire.HeldFiles) (*wire.AcceptOrder, error) {
-	return s.meta.TellHeld(ctx, &wire.HeldFiles{Device: c.device.peer.Name, Count: held.Count, Files: held.Files})
+	return s.meta.TellHeld(ctx, &wire.HeldFiles{Device: c.device.peer.Name, Count: held.Count, Files: held.Files, Asking: held.Asking})
 }

@@ -35,16 +35,21 @@ func describeHeld(list *wire.HeldFiles) string {
 
 // HeldFile is one of a device's held files, as administrators see it.
 type HeldFile struct {
-	Path     string `json:"path"`
-	Size     uint64 `json:"size"`
-	Reason   string `json:"reason"`
-	Accepted bool   `json:"accepted"` // An administrator has said so, and the device has yet to send it.
-	Failure  string `json:"failure"`  // Why it could not, the last time that it tried.
+	Path        string `json:"path"`
+	Size        uint64 `json:"size"`
+	Reason      string `json:"reason"`
+	Accepted    bool   `json:"accepted"`    // An administrator has said so, and the device has yet to send it.
+	Quarantined bool   `json:"quarantined"` // Likewise, and it has yet to set it aside.
+	Version     string `json:"version"`     // Any write changes it.
+	Failure     string `json:"failure"`     // Why it could not, the last time that it tried.
 }
 
 // DescribeHeld is for one row of a list.
 func DescribeHeld(file *wire.HeldFile) HeldFile {
-	return HeldFile{Path: string(file.Path), Size: file.Size, Reason: file.Reason, Accepted: file.Order != 0, Failure: file.Failure}
+	return HeldFile{
+		Path: string(file.Path), Size: file.Size, Reason: file.Reason, Version: fmt.Sprintf("%016x", file.Version),
+		Accepted: file.Order != 0 && !file.Quarantine, Quarantined: file.Order != 0 && file.Quarantine, Failure: file.Failure,
+	}
 }
 
 // Summary says how the file stands.
@@ -52,8 +57,10 @@ func (f HeldFile) Summary() string {
 	switch {
 	case f.Accepted:
 		return "accepted: the device has yet to send it"
+	case f.Quarantined:
+		return "to be quarantined: the device has yet to do so"
 	case f.Failure != "":
-		return "it could not be accepted: " + f.Failure
+		return "the last order failed: " + f.Failure
 	}
 	return f.Reason
 }

@@ -32,6 +32,7 @@ type HeldFiles struct {
 	Files         []*HeldFile            `protobuf:"bytes,3,rep,name=files,proto3" json:"files,omitempty"`                     // The first MaxHeldFiles, by path.
 	SinceNs       int64                  `protobuf:"varint,4,opt,name=since_ns,json=sinceNs,proto3" json:"since_ns,omitempty"` // It has held some file ever since. The control group fills this in.
 	Cleared       bool                   `protobuf:"varint,5,opt,name=cleared,proto3" json:"cleared,omitempty"`                // An administrator has given them up, so they are no alarm until the device tells of them again.
+	Asking        bool                   `protobuf:"varint,6,opt,name=asking,proto3" json:"asking,omitempty"`                  // This is no list, and replaces none: the device only wants its orders.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -101,6 +102,13 @@ func (x *HeldFiles) GetCleared() bool {
 	return false
 }
 
+func (x *HeldFiles) GetAsking() bool {
+	if x != nil {
+		return x.Asking
+	}
+	return false
+}
+
 type HeldFile struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Path    []byte                 `protobuf:"bytes,1,opt,name=path,proto3" json:"path,omitempty"` // From its folder's name on.
@@ -109,7 +117,8 @@ type HeldFile struct {
 	Version uint64                 `protobuf:"fixed64,4,opt,name=version,proto3" json:"version,omitempty"` // Changes with each write, so that an order is for the bytes that were listed.
 	// From the control group: the order to accept it that is yet to be obeyed. From a device: the last that it has tried.
 	Order         int64  `protobuf:"varint,5,opt,name=order,proto3" json:"order,omitempty"`
-	Failure       string `protobuf:"bytes,6,opt,name=failure,proto3" json:"failure,omitempty"` // Of that try.
+	Failure       string `protobuf:"bytes,6,opt,name=failure,proto3" json:"failure,omitempty"`        // Of that try.
+	Quarantine    bool   `protobuf:"varint,7,opt,name=quarantine,proto3" json:"quarantine,omitempty"` // The order is to set it aside, and not to accept it.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -186,7 +195,14 @@ func (x *HeldFile) GetFailure() string {
 	return ""
 }
 
-// AcceptOrder is an administrator's word that a device is to publish held files as they stand.
+func (x *HeldFile) GetQuarantine() bool {
+	if x != nil {
+		return x.Quarantine
+	}
+	return false
+}
+
+// AcceptOrder is an administrator's word that a device is to publish held files as they stand, or set them aside.
 type AcceptOrder struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Device        string                 `protobuf:"bytes,1,opt,name=device,proto3" json:"device,omitempty"`
@@ -252,20 +268,24 @@ var File_held_proto protoreflect.FileDescriptor
 const file_held_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"held.proto\x12\x05vouch\"\x95\x01\n" +
+	"held.proto\x12\x05vouch\"\xad\x01\n" +
 	"\tHeldFiles\x12\x16\n" +
 	"\x06device\x18\x01 \x01(\tR\x06device\x12\x14\n" +
 	"\x05count\x18\x02 \x01(\rR\x05count\x12%\n" +
 	"\x05files\x18\x03 \x03(\v2\x0f.vouch.HeldFileR\x05files\x12\x19\n" +
 	"\bsince_ns\x18\x04 \x01(\x03R\asinceNs\x12\x18\n" +
-	"\acleared\x18\x05 \x01(\bR\acleared\"\x94\x01\n" +
+	"\acleared\x18\x05 \x01(\bR\acleared\x12\x16\n" +
+	"\x06asking\x18\x06 \x01(\bR\x06asking\"\xb4\x01\n" +
 	"\bHeldFile\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\fR\x04path\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12\x12\n" +
 	"\x04size\x18\x03 \x01(\x04R\x04size\x12\x18\n" +
 	"\aversion\x18\x04 \x01(\x06R\aversion\x12\x14\n" +
 	"\x05order\x18\x05 \x01(\x03R\x05order\x12\x18\n" +
-	"\afailure\x18\x06 \x01(\tR\afailure\"e\n" +
+	"\afailure\x18\x06 \x01(\tR\afailure\x12\x1e\n" +
+	"\n" +
+	"quarantine\x18\a \x01(\bR\n" +
+	"quarantine\"e\n" +
 	"\vAcceptOrder\x12\x16\n" +
 	"\x06device\x18\x01 \x01(\tR\x06device\x12%\n" +
 	"\x05files\x18\x02 \x03(\v2\x0f.vouch.HeldFileR\x05files\x12\x17\n" +

@@ -30,6 +30,7 @@ func (m *HeldFiles) CloneVT() *HeldFiles {
 	r.Count = m.Count
 	r.SinceNs = m.SinceNs
 	r.Cleared = m.Cleared
+	r.Asking = m.Asking
 	if rhs := m.Files; rhs != nil {
 		tmpContainer := make([]*HeldFile, len(rhs))
 		for k, v := range rhs {
@@ -58,6 +59,7 @@ func (m *HeldFile) CloneVT() *HeldFile {
 	r.Version = m.Version
 	r.Order = m.Order
 	r.Failure = m.Failure
+	r.Quarantine = m.Quarantine
 	if rhs := m.Path; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -134,6 +136,9 @@ func (this *HeldFiles) EqualVT(that *HeldFiles) bool {
 	if this.Cleared != that.Cleared {
 		return false
 	}
+	if this.Asking != that.Asking {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -166,6 +171,9 @@ func (this *HeldFile) EqualVT(that *HeldFile) bool {
 		return false
 	}
 	if this.Failure != that.Failure {
+		return false
+	}
+	if this.Quarantine != that.Quarantine {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -247,6 +255,16 @@ func (m *HeldFiles) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Asking {
+		i--
+		if m.Asking {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x30
+	}
 	if m.Cleared {
 		i--
 		if m.Cleared {
@@ -318,6 +336,16 @@ func (m *HeldFile) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Quarantine {
+		i--
+		if m.Quarantine {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x38
 	}
 	if len(m.Failure) > 0 {
 		i -= len(m.Failure)
@@ -446,6 +474,9 @@ func (m *HeldFiles) SizeVT() (n int) {
 	if m.Cleared {
 		n += 2
 	}
+	if m.Asking {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -476,6 +507,9 @@ func (m *HeldFile) SizeVT() (n int) {
 	l = len(m.Failure)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Quarantine {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -657,6 +691,26 @@ func (m *HeldFiles) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Cleared = bool(v != 0)
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Asking", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Asking = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -854,6 +908,26 @@ func (m *HeldFile) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Failure = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Quarantine", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Quarantine = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1170,6 +1244,26 @@ func (m *HeldFiles) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Cleared = bool(v != 0)
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Asking", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Asking = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1372,6 +1466,26 @@ func (m *HeldFile) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Failure = stringValue
 			iNdEx = postIndex
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Quarantine", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Quarantine = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

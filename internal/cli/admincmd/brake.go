@@ -37,7 +37,7 @@ func brakeCommands() []*cobra.Command {
 		}
 		return err
 	})
-	return []*cobra.Command{freeze, thaw, approve, discardCommand(), heldCommand(), acceptCommand()}
+	return []*cobra.Command{freeze, thaw, approve, discardCommand(), heldCommand(), acceptCommand(), quarantineCommand()}
 }
 
 func discardCommand() *cobra.Command {

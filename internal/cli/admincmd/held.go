@@ -4,22 +4,19 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"path"
 	"slices"
 	"strings"
-	"time"
 
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
 	"vouch/internal/cli/cliutil"
-	"vouch/internal/clock"
 	"vouch/internal/cluster"
 	"vouch/internal/health"
 	"vouch/internal/wire"
 )
-
-const obeyPause = 200 * time.Millisecond
 
 func heldCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "held NAME", Short: "List the files that a device holds, or held when it was last connected", Args: cobra.ExactArgs(1)}
@@ -30,8 +27,7 @@ func heldCommand() *cobra.Command {
 			return err
 		}
 		defer tellUnlisted(cmd, list)
-		return cliutil.PrintList(cmd.OutOrStdout(), *asJSON, convert(list.Files, health.DescribeHeld), []string{"FILE", "SIZE", "WHY"},
-			func(f health.HeldFile) []string { return []string{f.Path, humanize.IBytes(f.Size), f.Summary()} })
+		return printHeld(cmd.OutOrStdout(), *asJSON, list.Files)
 	})
 }
 
@@ -41,52 +37,94 @@ func tellUnlisted(cmd *cobra.Command, list *wire.HeldFiles) {
 	}
 }
 
+func printHeld(w io.Writer, asJSON bool, files []*wire.HeldFile) error {
+	return cliutil.PrintList(w, asJSON, convert(files, health.DescribeHeld), []string{"FILE", "SIZE", "VERSION", "WHY"},
+		func(f health.HeldFile) []string {
+			return []string{f.Path, humanize.IBytes(f.Size), f.Version, f.Summary()}
+		})
+}
+
 func acceptCommand() *cobra.Command {
+	return decideHeld(false, "Have a device publish held files as they stand", "It exits 0 only once the servers have them all.")
+}
+
+func quarantineCommand() *cobra.Command {
+	return decideHeld(true, "Have a device set held files aside, and go back to their last saves", "Their bytes stay in the device's quarantine.")
+}
+
+func decideHeld(quarantine bool, short, more string) *cobra.Command {
+	verb := (&wire.HeldFile{Quarantine: quarantine}).Verb()
 	cmd := &cobra.Command{
-		Use: "accept NAME FOLDER[/PATH]...", Short: "Have a device publish held files as they stand",
-		Long: "Have a device publish the files that `device held` lists at or under each path. One that is offline\n" +
-			"does so when it returns. A file that has been written to since it was listed stays held.",
-		Example: "  vouch admin device accept render17 film/shots/0110/0042.exr", Args: cobra.MinimumNArgs(2),
+		Use: verb + " NAME FOLDER[/PATH]...", Short: short,
+		Long: short + ".\nIt shows those at or under each path, and asks first. A device that is away obeys when it\n" +
+			"returns, unless the file has been written to since.\n" + more,
+		Example: "  vouch admin device " + verb + " render17 film/shots/0110/0042.exr", Args: cobra.MinimumNArgs(2),
 	}
-	return quick(cmd, func(ctx context.Context, admin *cluster.Admin, args []string) error {
-		list, err := admin.Meta.Held(ctx, args[0])
-		if err != nil {
-			return err
-		}
-		defer tellUnlisted(cmd, list)
-		order := &wire.AcceptOrder{Device: list.Device}
-		for _, top := range args[1:] {
-			within := slices.DeleteFunc(slices.Clone(list.Files), func(f *wire.HeldFile) bool { return !strings.HasPrefix(string(f.Path)+"/", path.Clean(top)+"/") })
-			if order.Files = append(order.Files, within...); len(within) == 0 {
-				return fmt.Errorf("nothing was accepted: %s lists no held file at %q", list.Device, top)
+	yes := cmd.Flags().BoolP("yes", "y", false, "do it without asking, to whatever the device holds there now")
+	versions := cmd.Flags().StringSlice("version", nil, "do it without asking, if each file has one of these `ids` from device held")
+	return long(cmd, func(ctx context.Context, admin *cluster.Admin, args []string) error {
+		choice := heldChoice{tops: args[1:], versions: *versions, done: map[uint64]bool{}}
+		for more := true; more; { // A device names the next files as these go.
+			var list *wire.HeldFiles
+			err := promptly(ctx, func(ctx context.Context) (err error) {
+				list, err = admin.Meta.Held(ctx, args[0])
+				return err
+			})
+			if err != nil {
+				return err
+			}
+			order := &wire.AcceptOrder{Device: list.Device}
+			if order.Files, more, err = choice.next(list); err != nil {
+				tellUnlisted(cmd, list)
+				return err
+			} else if len(order.Files) == 0 {
+				break
+			}
+			// What an earlier command listed may have been replaced by half a file since.
+			if !*yes && len(*versions) == 0 && (printHeld(cmd.ErrOrStderr(), false, order.Files) != nil || !cliutil.Confirm(cmd, fmt.Sprintf("Have %s %s these?", list.Device, verb))) {
+				return errors.New("nothing was done to these: answer yes, or add --version or --yes")
+			}
+			for _, f := range order.Files {
+				f.Quarantine = quarantine
+			}
+			if err := promptly(ctx, func(ctx context.Context) error { return admin.DecideHeld(ctx, order) }); err != nil {
+				tellUnlisted(cmd, list)
+				return err
 			}
 		}
-		if err := admin.Meta.Accept(ctx, order); err != nil {
-			return err
-		}
-		return awaitObeyed(ctx, cmd, admin, order)
+		return nil
 	})
 }
 
-func awaitObeyed(ctx context.Context, cmd *cobra.Command, admin *cluster.Admin, order *wire.AcceptOrder) error {
-	_, err := admin.Meta.FetchMap(ctx)
-	for err == nil && clock.Sleep(ctx, obeyPause) {
-		var list *wire.HeldFiles
-		if list, err = admin.Meta.Held(ctx, order.Device); err != nil {
-			break
+// heldChoice is the held files that a command names.
+type heldChoice struct {
+	tops, versions []string
+	done           map[uint64]bool
+}
+
+// next returns those of a list that it has not returned before, and whether the list may leave some out.
+func (c heldChoice) next(list *wire.HeldFiles) (files []*wire.HeldFile, more bool, _ error) {
+	first := len(c.done) == 0
+	for _, top := range c.tops {
+		top = path.Clean(top)
+		found, passed := false, len(list.Files) == int(list.Count)
+		for _, f := range list.Files {
+			if !strings.HasPrefix(string(f.Path)+"/", top+"/") {
+				passed = passed || f.Order == 0 && string(f.Path) > top+"/"
+				continue
+			}
+			if found, passed = true, passed || string(f.Path) == top; len(c.versions) > 0 && !slices.Contains(c.versions, health.DescribeHeld(f).Version) {
+				return nil, false, fmt.Errorf("%q has another version than those given, so it stays held: list it again", f.Path)
+			} else if !c.done[f.Version] {
+				c.done[f.Version], files = true, append(files, f)
+			}
 		}
-		left := slices.DeleteFunc(convert(list.Files, health.DescribeHeld), func(f health.HeldFile) bool {
-			return !slices.ContainsFunc(order.Files, func(ordered *wire.HeldFile) bool { return string(ordered.Path) == f.Path })
-		})
-		if !slices.ContainsFunc(left, func(f health.HeldFile) bool { return f.Accepted }) {
-			return errors.Join(convert(left, func(f health.HeldFile) error {
-				return fmt.Errorf("%q is still held: %s", f.Path, cliutil.Text(f.Summary()))
-			})...)
-		}
-		if admin.Survey.Connected(ctx, []string{order.Device})[order.Device] == nil && ctx.Err() == nil {
-			cmd.PrintErrf("%s is not connected. It sends them when it returns.\n", order.Device)
-			return nil
+		if more = more || !passed; first && !found {
+			return nil, false, fmt.Errorf("nothing was done: %s lists no held file at %q", list.Device, top)
 		}
 	}
-	return fmt.Errorf("the order stands, but %s is not known to have carried it out: %w", order.Device, errors.Join(err, ctx.Err()))
+	if more && len(files) == 0 {
+		return nil, false, fmt.Errorf("%s may hold more files there", list.Device)
+	}
+	return files, more, nil
 }

@@ -185,6 +185,11 @@ func IsNotHeld(err error) bool { return errors.Is(err, errNotHeld) || errors.Is(
 func (c *Core) discard(n *node) error {
 	n.writing.Lock()
 	defer n.writing.Unlock()
+	return c.discardAlone(n)
+}
+
+// discardAlone needs n.writing.
+func (c *Core) discardAlone(n *node) error {
 	c.mu.Lock()
 	defer c.unlock()
 	entries := c.entriesOf(n)

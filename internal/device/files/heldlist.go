@@ -41,13 +41,13 @@ func (c *Core) heldVersion(e *file) (size, version uint64) {
 	return size, binary.BigEndian.Uint64(sum[:])
 }
 
-// AcceptHeld publishes a file only as Held listed it. Unlike Accept, it shares nothing that was ignored.
-func (c *Core) AcceptHeld(listed *wire.HeldFile) (err error) {
+// DecideHeld accepts or discards a file only as Held listed it. Unlike Accept, it shares nothing that was ignored.
+func (c *Core) DecideHeld(listed *wire.HeldFile) (err error) {
 	var found *file
 	if c.locked(func() { found, err = c.findKnown(string(listed.Path)) }); err != nil {
 		return err
 	}
-	return c.withNode(found.key, func(n *node) (err error) {
+	err = c.withNode(found.key, func(n *node) (err error) {
 		n.writing.Lock() // No write comes between the check and the save.
 		defer n.writing.Unlock()
 		refused := false
@@ -55,17 +55,30 @@ func (c *Core) AcceptHeld(listed *wire.HeldFile) (err error) {
 			e := c.get(found.key)
 			if err = errors.New("it has changed since it was listed"); !e.exists() || c.byEntry[e.key] != n || n.beingWritten() {
 				return
-			} else if _, version := c.heldVersion(e); version == listed.Version {
-				err = c.acceptable(e)
 			}
-			if refused = err == nil && e.Draft == nil && e.Refused != ""; refused {
-				e.Refused = ""
-				c.save(e)
+			_, version := c.heldVersion(e)
+			switch refused = e.Draft == nil && e.Refused != ""; {
+			case version != listed.Version:
+			case listed.Quarantine && refused:
+				err = errors.New("it is a finished save, which only the device's person can move or delete")
+			case listed.Quarantine:
+				err = nil
+			default:
+				if err = c.acceptable(e); err == nil && refused {
+					e.Refused = ""
+					c.save(e)
+				}
 			}
 		})
 		if err != nil || refused {
 			return err
+		} else if listed.Quarantine {
+			return c.discardAlone(n)
 		}
 		return errors.Join(c.lift(n), c.concludeAlone(n, true))
 	})
+	if err == nil && listed.Quarantine {
+		return c.runErrands()
+	}
+	return err
 }

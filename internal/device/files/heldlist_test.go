@@ -25,14 +25,14 @@ func TestAnAdministratorAcceptsOnlyTheBytesThatWereListed(t *testing.T) {
 		listed := a.Held().Files[0]
 
 		writer := begin("later")
-		require.ErrorContains(t, a.AcceptHeld(listed), "has changed")
+		require.ErrorContains(t, a.DecideHeld(listed), "has changed")
 		writer.die()
 		a.wait()
-		require.ErrorContains(t, a.AcceptHeld(listed), "has changed")
+		require.ErrorContains(t, a.DecideHeld(listed), "has changed")
 		b.wait()
 		require.Empty(t, b.tree())
 
-		require.NoError(t, a.AcceptHeld(a.Held().Files[0]))
+		require.NoError(t, a.DecideHeld(a.Held().Files[0]))
 		requireSame(a, b)
 		require.Equal(t, "later", b.read("frame"))
 		require.Zero(t, a.Held().Count)
@@ -52,8 +52,8 @@ func TestAWriteThatPutsTheTimeBackVoidsAnOrderAndARestartDoesNot(t *testing.T) {
 		first, second := hold("whole"), hold("ha")
 		a.stop()
 		a.start()
-		require.ErrorContains(t, a.AcceptHeld(first), "has changed")
-		require.NoError(t, a.AcceptHeld(second))
+		require.ErrorContains(t, a.DecideHeld(first), "has changed")
+		require.NoError(t, a.DecideHeld(second))
 	})
 }
 
@@ -68,7 +68,7 @@ func TestAWriteDuringAnAdministratorsAcceptIsNotPublished(t *testing.T) {
 		for _, listed := range a.Held().Files {
 			writer := a.as(newProcess()).open(path.Base(string(listed.Path)), os.O_WRONLY)
 			racing.Go(func() { writer.write("ha") })
-			racing.Go(func() { _ = a.AcceptHeld(listed) }) // It fails if the write came first.
+			racing.Go(func() { _ = a.DecideHeld(listed) }) // It fails if the write came first.
 		}
 		racing.Wait()
 		a.wait()

@@ -1,4 +1,4 @@
-// Package holds tells the administrators which files a device holds, and carries out their orders to accept them.
+// Package holds tells the administrators which files a device holds, and carries out their orders about them.
 package holds
 
 import (
@@ -23,13 +23,15 @@ const (
 	restFactor = 100
 	// repeatAfter mends what a late copy of an earlier list has replaced, and reaches servers that have since been upgraded.
 	repeatAfter = time.Minute
-	longestText = 400 // Characters.
+	// bytesPerSecond paces news of a list that is an alarm already, since each is a command that carries all of it.
+	bytesPerSecond = 2 << 10
+	longestText    = 400 // Characters.
 )
 
 // Files is where they are held.
 type Files interface {
 	Held() *wire.HeldFiles
-	AcceptHeld(*wire.HeldFile) error
+	DecideHeld(*wire.HeldFile) error
 	Unsent(ctx context.Context, path string) (int, error)
 }
 
@@ -48,30 +50,39 @@ type Teller struct {
 	turn    *semaphore.Weighted // Guards the rest.
 
 	told    *wire.HeldFiles
-	changes uint64                    // Of access, before that.
-	repeat  time.Time                 // Zero once an empty list has been repeated.
+	changes uint64    // Of access, before that.
+	repeat  time.Time // Zero once an empty list has been repeated.
+	rested  time.Time
+	asked   bool                      // For the orders from before the client started.
 	tried   map[uint64]*wire.HeldFile // By version.
 }
 
 // New returns a Teller that has told nothing.
 func New(files Files, servers Servers, log *slog.Logger) *Teller {
-	return &Teller{files: files, servers: servers, log: log, turn: semaphore.NewWeighted(1)}
+	return &Teller{files: files, servers: servers, log: log, turn: semaphore.NewWeighted(1), tried: map[uint64]*wire.HeldFile{}}
 }
 
 // Run tells of each change until ctx ends.
 func (t *Teller) Run(ctx context.Context) {
 	for listing := time.Duration(0); clock.Sleep(ctx, max(lookEvery, restFactor*listing)); {
-		listing = t.Tell(ctx)
+		listing = t.tell(ctx, true)
 	}
 }
 
-// Tell brings the servers up to date, if they can be reached. It returns how long a list took to make, if that was long.
-func (t *Teller) Tell(ctx context.Context) (listing time.Duration) {
+// Tell brings the servers up to date, if they can be reached.
+func (t *Teller) Tell(ctx context.Context) { t.tell(ctx, false) }
+
+// tell returns how long a list took to make, if that was long.
+func (t *Teller) tell(ctx context.Context, paced bool) (listing time.Duration) {
 	if t.turn.Acquire(ctx, 1) != nil {
 		return 0
 	}
 	defer t.turn.Release(1)
 	began, changes := time.Now(), t.servers.AccessChanges()
+	// Only the servers remember that a file was accepted. A list that lacked it would say that it had arrived.
+	if t.asked = t.asked || t.exchange(ctx, &wire.HeldFiles{Asking: true}); !t.asked {
+		return 0
+	}
 	list := t.list(ctx)
 	if list.Count > wire.MaxHeldFiles {
 		listing = time.Since(began)
@@ -79,26 +90,34 @@ func (t *Teller) Tell(ctx context.Context) (listing time.Duration) {
 	same := t.told != nil && list.EqualVT(t.told)
 	if same && changes == t.changes && (t.repeat.IsZero() || began.Before(t.repeat)) {
 		return listing
+	} else if paced && began.Before(t.rested) && changes == t.changes && list.Count > 0 && len(t.tried) == 0 {
+		return listing
 	}
+	t.rested = began.Add(time.Duration(list.SizeVT()) * time.Second / bytesPerSecond)
 	unsettled := list.Count > 0 || t.told.GetCount() > 0 || began.Before(t.repeat)
 	if t.told, t.repeat = nil, (time.Time{}); unsettled {
 		t.repeat = began.Add(repeatAfter)
 	}
-	order, err := t.servers.TellHeld(ctx, list)
-	if err == nil || rpc.CodeOf(err) == rpc.Invalid { // As from an earlier release.
+	if t.exchange(ctx, list) {
 		t.told, t.changes = list, changes
 	}
+	return listing
+}
+
+// exchange sends a list, and carries out the orders that come back.
+func (t *Teller) exchange(ctx context.Context, list *wire.HeldFiles) (answered bool) {
+	order, err := t.servers.TellHeld(ctx, list)
 	for _, file := range order.GetFiles() {
 		if t.tried[file.Version].GetOrder() == file.Order {
 			continue
 		}
-		err := t.files.AcceptHeld(file)
+		err := t.files.DecideHeld(file)
 		if t.tried[file.Version] = file; err != nil {
 			file.Failure = brief(err.Error())
 		}
-		t.log.Warn("an administrator has said to accept a held file", "path", string(file.Path), "error", err)
+		t.log.Warn("an administrator has decided on a held file", "order", file.Verb(), "path", string(file.Path), "error", err)
 	}
-	return listing
+	return err == nil || rpc.CodeOf(err) == rpc.Invalid // As from an earlier release.
 }
 
 // list keeps an accepted file until the servers have it, since its machine may go once nothing is listed.
@@ -112,7 +131,7 @@ func (t *Teller) list(ctx context.Context) *wire.HeldFiles {
 	}
 	for _, version := range slices.Sorted(maps.Keys(t.tried)) {
 		try := t.tried[version]
-		if tried[version] != nil || try.Failure != "" {
+		if tried[version] != nil || try.Quarantine {
 			continue
 		}
 		if unsent, _ := t.files.Unsent(ctx, string(try.Path)); unsent > 0 || ctx.Err() != nil {

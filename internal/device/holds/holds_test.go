@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -16,21 +17,27 @@ import (
 
 // world is a device with one file, and servers that store lists as the control group does.
 type world struct {
-	held, unsent   bool
-	refusal        error
-	stored         *wire.HeldFiles
-	changes        uint64
-	tells, accepts int
+	held, unsent         bool
+	refusal              error
+	stored               *wire.HeldFiles
+	changes              uint64
+	asks, tells, accepts int
+	teller               *Teller
+	more                 uint32 // Files that it only counts.
+	padding              int
 }
 
 func (w *world) Held() *wire.HeldFiles {
 	if !w.held {
 		return &wire.HeldFiles{}
 	}
-	return &wire.HeldFiles{Count: 1, Files: []*wire.HeldFile{{Path: []byte("f/frame"), Version: 1}}}
+	return &wire.HeldFiles{Count: 1 + w.more, Files: []*wire.HeldFile{{Path: []byte("f/frame" + strings.Repeat("s", w.padding)), Version: 1}}}
 }
 
-func (w *world) AcceptHeld(*wire.HeldFile) error {
+func (w *world) DecideHeld(*wire.HeldFile) error {
+	if !w.held {
+		return errors.New("it has changed")
+	}
 	w.accepts, w.held, w.unsent = w.accepts+1, w.refusal != nil, w.refusal == nil
 	return w.refusal
 }
@@ -43,7 +50,11 @@ func (w *world) Unsent(context.Context, string) (int, error) {
 }
 
 func (w *world) TellHeld(_ context.Context, told *wire.HeldFiles) (*wire.AcceptOrder, error) {
-	w.tells, w.stored = w.tells+1, control.MergeHeld(w.stored, told, 1)
+	if w.stored = control.MergeHeld(w.stored, told, 1); !told.Asking {
+		w.tells++
+	} else {
+		w.asks++
+	}
 	return control.Ordered(w.stored.CloneVT()), nil
 }
 
@@ -57,10 +68,10 @@ func (w *world) order() {
 func inWorld(t *testing.T, scenario func(w *world, pass func(time.Duration))) {
 	synctest.Test(t, func(t *testing.T) {
 		w := &world{held: true, stored: &wire.HeldFiles{}}
-		teller := New(w, w, slog.New(slog.DiscardHandler))
+		w.teller = New(w, w, slog.New(slog.DiscardHandler))
 		pass := func(d time.Duration) {
 			for range d / lookEvery {
-				teller.Tell(t.Context())
+				w.teller.tell(t.Context(), true)
 				time.Sleep(lookEvery)
 			}
 		}
@@ -104,5 +115,35 @@ func TestALateCopyOfAListIsMendedAndThenAnIdleDeviceIsSilent(t *testing.T) {
 		pass(time.Hour)
 		require.Zero(t, w.stored.Count)
 		require.Equal(t, 3, w.tells)
+		require.Equal(t, 1, w.asks)
+	})
+}
+
+func TestAnAcceptedFileStaysListedThroughARestart(t *testing.T) {
+	inWorld(t, func(w *world, pass func(time.Duration)) {
+		w.order()
+		pass(time.Minute)
+		w.teller = New(w, w, slog.New(slog.DiscardHandler))
+		pass(time.Second)
+		require.Len(t, control.Ordered(w.stored).Files, 1)
+		w.unsent = false
+		pass(time.Second)
+		require.Zero(t, w.stored.Count)
+	})
+}
+
+func TestALongListThatKeepsChangingIsPacedButAWaitAndAnOrderAreNot(t *testing.T) {
+	inWorld(t, func(w *world, pass func(time.Duration)) {
+		w.padding, w.tells = 40<<10, 0
+		for range 60 {
+			w.more++
+			pass(time.Second)
+		}
+		require.Equal(t, 3, w.tells)
+		w.teller.Tell(context.Background())
+		require.EqualValues(t, 61, w.stored.Count)
+		w.order()
+		pass(time.Second)
+		require.Equal(t, 1, w.accepts)
 	})
 }

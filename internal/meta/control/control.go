@@ -20,6 +20,7 @@
 //	w device            MassChange
 //	z device            a device that is frozen
 //	H device            HeldFiles
+//	L device            the same with only its first file, for questions about all devices
 //	s device            Sighting
 //	t matter            the last decision on it, as a Restriction
 //	r folder n matter   a Restriction that its members keep
@@ -60,6 +61,7 @@ const (
 	massChangeTag     = 'w'
 	frozenTag         = 'z'
 	heldTag           = 'H'
+	heldSummaryTag    = 'L'
 	sightingTag       = 's'
 	decisionTag       = 't'
 	restrictionTag    = 'r'

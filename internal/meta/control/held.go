@@ -17,6 +17,18 @@ func loadHeld(r kv.Reader, device string) *wire.HeldFiles {
 	return cmp.Or(kv.Load[wire.HeldFiles](r, named(heldTag, device)), &wire.HeldFiles{Device: device})
 }
 
+func saveHeld(tx kv.Tx, list *wire.HeldFiles) {
+	if list.Count == 0 {
+		tx.Delete(named(heldTag, list.Device))
+		tx.Delete(named(heldSummaryTag, list.Device))
+		return
+	}
+	kv.Save(tx, named(heldTag, list.Device), list)
+	kv.Save(tx, named(heldSummaryTag, list.Device), &wire.HeldFiles{
+		Device: list.Device, Count: list.Count, SinceNs: list.SinceNs, Cleared: list.Cleared, Files: list.Files[:min(len(list.Files), 1)],
+	})
+}
+
 // Held returns what a device last said that it holds.
 func Held(r kv.Reader, request *wire.AccessRequest) (_ *wire.HeldFiles, err error) {
 	defer kv.Catch(&err)
@@ -37,32 +49,31 @@ func findHeld(list *wire.HeldFiles, like *wire.HeldFile) *wire.HeldFile {
 
 // MergeHeld returns what is to be stored of a device's list. An order lasts until it has been tried, or its file changes.
 func MergeHeld(stored, told *wire.HeldFiles, nowNs int64) *wire.HeldFiles {
+	if told.Asking {
+		return stored
+	}
 	merged := told.CloneVT()
 	if merged.Count > 0 {
 		merged.SinceNs = cmp.Or(stored.SinceNs, nowNs)
 	}
 	for _, file := range merged.Files {
-		if order := findHeld(stored, file).GetOrder(); order == 0 || order == file.Order {
+		if ordered := findHeld(stored, file); ordered.GetOrder() == 0 || ordered.Order == file.Order {
 			file.Order = 0
 		} else {
-			file.Order, file.Failure = order, ""
+			file.Order, file.Quarantine, file.Failure = ordered.Order, ordered.Quarantine, ""
 		}
 	}
 	return merged
 }
 
-// Ordered returns the files that a device has yet to accept.
+// Ordered returns the files that a device has yet to accept or quarantine.
 func Ordered(list *wire.HeldFiles) *wire.AcceptOrder {
 	return &wire.AcceptOrder{Files: slices.DeleteFunc(slices.Clone(list.Files), func(file *wire.HeldFile) bool { return file.Order == 0 })}
 }
 
 func (m *machine) recordHeld(told *wire.HeldFiles) {
-	switch key := named(heldTag, told.Device); {
-	case !enrolled(loadDevice(m.tx, told.Device)):
-	case told.Count == 0:
-		m.tx.Delete(key)
-	default:
-		kv.Save(m.tx, key, MergeHeld(loadHeld(m.tx, told.Device), told, m.command.TimeNs))
+	if enrolled(loadDevice(m.tx, told.Device)) {
+		saveHeld(m.tx, MergeHeld(loadHeld(m.tx, told.Device), told, m.command.TimeNs))
 	}
 }
 
@@ -74,19 +85,21 @@ func (m *machine) accept(order *wire.AcceptOrder) error {
 	}
 	var actions []string
 	for _, wanted := range order.Files {
-		file := findHeld(list, wanted)
-		if file == nil {
-			return rpc.Errorf(rpc.NotFound, "nothing was accepted: %s no longer holds %q as it was listed", order.Device, wanted.Path)
-		} else if file.Order == 0 {
-			file.Order, file.Failure = m.command.TimeNs, ""
-			actions = append(actions, fmt.Sprintf("accept the held file %q on %s", file.Path, order.Device))
+		switch file := findHeld(list, wanted); {
+		case file == nil:
+			return rpc.Errorf(rpc.NotFound, "nothing was done: %s no longer holds %q as it was listed", order.Device, wanted.Path)
+		case file.Order == 0:
+			file.Order, file.Quarantine, file.Failure = m.command.TimeNs, wanted.Quarantine, ""
+			actions = append(actions, fmt.Sprintf("%s the held file %q on %s", file.Verb(), file.Path, order.Device))
+		case file.Quarantine != wanted.Quarantine:
+			return rpc.Errorf(rpc.Invalid, "nothing was done: %s has already been told to %s %q, and may have", order.Device, file.Verb(), file.Path)
 		}
 	}
 	if order.GiveUp && list.Count > 0 && !list.Cleared {
 		list.Cleared, actions = true, append(actions, giveUp(list))
 	}
 	if len(actions) > 0 {
-		kv.Save(m.tx, named(heldTag, order.Device), list)
+		saveHeld(m.tx, list)
 		m.record(m.command.Actor, actions, []string{order.Device})
 	}
 	return nil
@@ -103,14 +116,14 @@ func giveUp(list *wire.HeldFiles) string {
 // forgetHeld leaves the names in the audit log, since the next device of that name will not have the files.
 func (e *edit) forgetHeld(device string) {
 	if list := loadHeld(e.tx, device); list.Count > 0 {
-		e.tx.Delete(named(heldTag, device))
+		saveHeld(e.tx, &wire.HeldFiles{Device: device})
 		e.actions = append(e.actions, giveUp(list))
 	}
 }
 
 // heldSummary is nil if the device holds nothing.
 func heldSummary(r kv.Reader, device string) *wire.HeldFiles {
-	list := kv.Load[wire.HeldFiles](r, named(heldTag, device))
+	list := kv.Load[wire.HeldFiles](r, named(heldSummaryTag, device))
 	if list != nil {
 		list.Files = nil
 	}
@@ -118,9 +131,9 @@ func heldSummary(r kv.Reader, device string) *wire.HeldFiles {
 }
 
 func listHolding(r kv.Reader, alarms *wire.Alarms) {
-	kv.Scan(r, kv.Table(heldTag), kv.Table(heldTag).End(), func(key, value []byte) bool {
+	kv.Scan(r, kv.Table(heldSummaryTag), kv.Table(heldSummaryTag).End(), func(key, value []byte) bool {
 		if list := kv.Decode[wire.HeldFiles](key, value); !list.Cleared {
-			list.Files, alarms.Held = slices.Clone(list.Files[:min(len(list.Files), 1)]), append(alarms.Held, list)
+			alarms.Held = append(alarms.Held, list)
 		}
 		return true
 	})
