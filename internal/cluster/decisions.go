@@ -76,7 +76,7 @@ func (a *Admin) keepDecisions(ctx context.Context) {
 		err = ctx.Err()
 	}
 	if err != nil {
-		a.Warn(fmt.Sprintf("The latest decisions are in force, but not yet beside the backups (%v). Run 'vouch admin decisions keep' where those are.", err))
+		a.Warn(fmt.Sprintf("The latest decisions are in force, but not yet beside the backups (%v). Run 'vouch admin decisions keep' where those are, or 'decisions clear' if they are put away.", err))
 	}
 }
 
@@ -93,12 +93,23 @@ func (a *Admin) awaitKept(ctx context.Context) error {
 		}
 	}
 	for {
-		if keeping, err = a.Meta.Keeping(ctx, &wire.Keeping{}); err != nil || keeping.UnkeptNs == nil {
+		if keeping, err = a.Meta.Keeping(ctx, &wire.Keeping{}); err != nil || keeping.UnkeptNs == nil || keeping.Cleared {
 			return err
 		} else if time.Duration(*keeping.UnkeptNs) >= wire.KeepingTime || !clock.Sleep(ctx, keepingPause) {
 			return unreached
 		}
 	}
+}
+
+// ClearUnkept ends the alarm about decisions that have not reached the backups, until those are next written.
+func (a *Admin) ClearUnkept(ctx context.Context) error {
+	if _, err := a.copyIn(a.Dir).Mend(a.decisionLog(ctx)); err != nil {
+		return err
+	}
+	return a.audited(ctx, "leave decisions out of the backups until those are next written", func() (string, error) {
+		_, err := a.Meta.Keeping(ctx, &wire.Keeping{Cleared: true})
+		return "", err
+	})
 }
 
 // KeepBeside brings the copy in a directory of this cluster's backups up to date, and tells the cluster.

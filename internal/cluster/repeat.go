@@ -6,9 +6,9 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"time"
 
 	"vouch/internal/decisions"
+	"vouch/internal/rewind"
 	"vouch/internal/rpc"
 	"vouch/internal/wire"
 )
@@ -39,10 +39,10 @@ func (a *Admin) Repeat(ctx context.Context, homes, waived []string, tell func(st
 		kept, err := a.copyIn(home).Read()
 		all, failures = append(all, kept...), errors.Join(failures, err)
 	}
-	orders := decisions.Orders(all)
+	orders, isLogged := decisions.Orders(all), func(d *wire.Decision) bool { return logged[d.TimeNs] }
 	for _, name := range waived {
-		if !slices.ContainsFunc(orders, func(o *decisions.Order) bool { return o.Name() == name }) {
-			return fmt.Errorf("there is no order %q, so nothing was repeated: see 'vouch admin decisions list'", name)
+		if err := a.checkWaiver(ctx, orders, name, isLogged); err != nil {
+			return err
 		}
 	}
 	if err := a.repeatRestrictions(ctx, decisions.Restrictions(all), tell); err != nil {
@@ -57,26 +57,35 @@ func (a *Admin) Repeat(ctx context.Context, homes, waived []string, tell func(st
 				return err
 			}
 		}
-		about := fmt.Sprintf("order %s of %s, to %s", o.Name(), time.Unix(0, o.TimeNs).UTC().Format(time.RFC3339), o.Action)
-		lacks, through, err := histories[o.Folder.Id].Lacks(o, func(d *wire.Decision) bool { return logged[d.TimeNs] })
+		about := o.About()
+		lacks, through, err := histories[o.Folder.Id].Lacks(o, isLogged)
 		again := o.CloneVT()
 		if again.Through, again.Waived = through, slices.Contains(waived, o.Name()); again.Waived {
 			tell("Leaving out " + about)
 			err = a.ordered(ctx, &wire.Order{Id: o.Id, Folder: o.Folder, Action: "leave out " + about, Waived: true}, func() (string, error) { return "", nil })
 		} else if lacks {
 			tell("Repeating " + about)
-			if undoing := o.Undoing(); undoing != nil {
-				err = a.Meta.Undoing(ctx, undoing)
-			}
-			if err == nil {
-				err = a.carryOut(ctx, again, o.TimeNs)
-			}
+			err = a.carryOut(ctx, o, again)
 		}
 		if err != nil {
 			failures = errors.Join(failures, fmt.Errorf("%s: %w", about, err))
 		}
 	}
 	return failures
+}
+
+// checkWaiver fails unless the cluster is still as it was before an order.
+func (a *Admin) checkWaiver(ctx context.Context, orders []*decisions.Order, name string, isLogged func(*wire.Decision) bool) error {
+	i := slices.IndexFunc(orders, func(o *decisions.Order) bool { return o.Name() == name })
+	if i < 0 {
+		return fmt.Errorf("there is no order %q, so nothing was repeated: see 'vouch admin decisions list'", name)
+	}
+	o := orders[i]
+	history, err := a.history(ctx, o.Folder.Id)
+	if err == nil && !o.IsWaived() && (slices.ContainsFunc(o.Records, isLogged) || slices.ContainsFunc(history.Undoings, o.Undoing().EqualVT)) {
+		return fmt.Errorf("this cluster has already acted on %s, so it cannot be left out. Restore a backup from before it onto empty servers, with --except", o.About())
+	}
+	return err
 }
 
 // repeatRestrictions sends the latest first, so that nothing which was lifted or taken back holds for a moment.
@@ -95,32 +104,38 @@ func (a *Admin) repeatRestrictions(ctx context.Context, all []*wire.Restriction,
 	return nil
 }
 
-// carryOut repeats an order that was first given at a time.
-func (a *Admin) carryOut(ctx context.Context, order *wire.Order, givenNs int64) (err error) {
+// carryOut repeats first as order, which has its reach in this history. A rewind that cannot be planned leaves no trace.
+func (a *Admin) carryOut(ctx context.Context, first *decisions.Order, order *wire.Order) (err error) {
+	var plan rewind.Plan
 	switch {
 	case len(order.Purges) > 0:
 		return a.purge(ctx, order, func() string { return "" })
 	case order.Rewind == nil && !order.DropHistory:
 		return errors.New("only a later release can repeat it")
-	case order.Through == 0: // The folder has nothing from before it.
-		return a.logOrder(ctx, order)
-	case order.DropHistory:
-		_, err = a.dropHistory(ctx, order, givenNs)
-		return err
+	case order.Rewind != nil && order.Through != 0:
+		order.Rewind.Through, order.Rewind.Spared = order.Through, order.Spared
+		if plan, err = a.PlanRewind(ctx, order.Rewind); rpc.CodeOf(err) == rpc.NotFound {
+			return fmt.Errorf("%w. Leave it out with --except", err)
+		}
 	}
-	order.Rewind.Through, order.Rewind.Spared = order.Through, order.Spared
-	plan, err := a.PlanRewind(ctx, order.Rewind)
-	if rpc.CodeOf(err) == rpc.NotFound {
-		return fmt.Errorf("%w. Leave it out with --except", err)
-	} else if err == nil {
-		_, err = a.rewind(ctx, order, plan.Changes(), len(plan.Left()), givenNs)
+	if undoing := first.Undoing(); err == nil && undoing != nil {
+		err = a.Meta.Undoing(ctx, undoing)
+	}
+	switch {
+	case err != nil:
+	case order.Through == 0: // The folder has nothing from before it.
+		err = a.logOrder(ctx, order)
+	case order.DropHistory:
+		_, err = a.dropHistory(ctx, order, first.TimeNs)
+	default:
+		_, err = a.rewind(ctx, order, plan.Changes(), len(plan.Left()), first.TimeNs)
 	}
 	return err
 }
 
 func (a *Admin) history(ctx context.Context, folder uint64) (decisions.History, error) {
 	page, err := a.Meta.Snapshot(ctx, &wire.SnapshotRequest{Folder: folder})
-	return decisions.History{Head: page.GetCursor(), Expired: page.GetExpired(), Forks: page.GetForks(), TimeOf: func(seq uint64) (int64, error) {
+	return decisions.History{Head: page.GetCursor(), Expired: page.GetExpired(), Forks: page.GetForks(), Undoings: page.GetUndoings(), TimeOf: func(seq uint64) (int64, error) {
 		reply, err := a.Meta.History(ctx, &wire.HistoryRequest{Folder: folder, AfterSeq: seq - 1, WithPurged: true})
 		if len(reply.GetRevisions()) == 0 {
 			return 0, cmp.Or(err, errors.New("the folder's history has changed meanwhile"))

@@ -3,7 +3,9 @@ package decisions
 import (
 	"cmp"
 	"encoding/hex"
+	"fmt"
 	"slices"
+	"time"
 
 	"vouch/internal/device/safe"
 	"vouch/internal/wire"
@@ -53,6 +55,11 @@ func Orders(all []*wire.Decision) (orders []*Order) {
 // Name is how people refer to it.
 func (o *Order) Name() string { return hex.EncodeToString(o.Id[:min(len(o.Id), 4)]) }
 
+// About describes it to people.
+func (o *Order) About() string {
+	return fmt.Sprintf("order %s of %s, to %s", o.Name(), time.Unix(0, o.TimeNs).UTC().Format(time.RFC3339), o.Action)
+}
+
 // IsWaived reports an order that an administrator has had a restore undo.
 func (o *Order) IsWaived() bool {
 	return slices.ContainsFunc(o.Records, func(d *wire.Decision) bool { return d.Order.Waived })
@@ -70,6 +77,7 @@ func (o *Order) Undoing() *wire.Undoing {
 type History struct {
 	Head, Expired *wire.Cursor
 	Forks         []*wire.Fork
+	Undoings      []*wire.Undoing
 	// TimeOf returns when the revision at a retained position was committed.
 	TimeOf func(seq uint64) (int64, error)
 }

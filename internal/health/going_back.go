@@ -16,6 +16,7 @@ func (r *Report) judgeGoingBack(alarms *wire.Alarms, known bool) {
 	}
 	if since := alarms.GetUnkeptSinceNs(); since != 0 {
 		r.Counts[UnkeptDecisions] = Exactly(1)
-		r.add(UnkeptDecisions, "", "a restore would forget what administrators have decided since %s. Run 'vouch admin decisions keep' where the backups are", date(since))
+		r.add(UnkeptDecisions, "", "a restore would forget what administrators have decided since %s. Run 'vouch admin decisions keep' where the backups are, "+
+			"take a backup, or run 'vouch admin decisions clear' if they are put away", date(since))
 	}
 }

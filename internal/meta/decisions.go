@@ -30,9 +30,9 @@ func (s *Server) decideIfLogged(ctx context.Context, conn *rpc.Conn, command *wi
 	return err
 }
 
-// keeping only answers, unless it is told of a directory.
+// keeping only answers, unless it is told something.
 func (s *Server) keeping(ctx context.Context, conn *rpc.Conn, told *wire.Keeping) (*wire.Keeping, error) {
-	if len(told.Directories) > 0 {
+	if len(told.Directories) > 0 || told.Cleared {
 		if err := s.decideIfLogged(ctx, conn, &wire.ControlCommand{Kept: told}); err != nil {
 			return nil, err
 		}

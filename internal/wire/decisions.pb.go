@@ -329,6 +329,7 @@ type Keeping struct {
 	Directories   [][]byte               `protobuf:"bytes,1,rep,name=directories,proto3" json:"directories,omitempty"`                  // Each as the machine that wrote there names it, the latest first.
 	Through       uint64                 `protobuf:"varint,2,opt,name=through,proto3" json:"through,omitempty"`                         // One of them has the decisions up to this number.
 	UnkeptNs      *int64                 `protobuf:"varint,3,opt,name=unkept_ns,json=unkeptNs,proto3,oneof" json:"unkept_ns,omitempty"` // The age of the next decision, if there is one. Not stored.
+	Cleared       bool                   `protobuf:"varint,4,opt,name=cleared,proto3" json:"cleared,omitempty"`                         // An administrator knows that they are out of reach, so nothing is overdue until one is written again.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -384,6 +385,13 @@ func (x *Keeping) GetUnkeptNs() int64 {
 	return 0
 }
 
+func (x *Keeping) GetCleared() bool {
+	if x != nil {
+		return x.Cleared
+	}
+	return false
+}
+
 var File_decisions_proto protoreflect.FileDescriptor
 
 const file_decisions_proto_rawDesc = "" +
@@ -412,11 +420,12 @@ const file_decisions_proto_rawDesc = "" +
 	"\rafter_time_ns\x18\x02 \x01(\x03R\vafterTimeNs\"B\n" +
 	"\tDecisions\x12!\n" +
 	"\x03all\x18\x01 \x03(\v2\x0f.vouch.DecisionR\x03all\x12\x12\n" +
-	"\x04last\x18\x02 \x01(\x04R\x04last\"u\n" +
+	"\x04last\x18\x02 \x01(\x04R\x04last\"\x8f\x01\n" +
 	"\aKeeping\x12 \n" +
 	"\vdirectories\x18\x01 \x03(\fR\vdirectories\x12\x18\n" +
 	"\athrough\x18\x02 \x01(\x04R\athrough\x12 \n" +
-	"\tunkept_ns\x18\x03 \x01(\x03H\x00R\bunkeptNs\x88\x01\x01B\f\n" +
+	"\tunkept_ns\x18\x03 \x01(\x03H\x00R\bunkeptNs\x88\x01\x01\x12\x18\n" +
+	"\acleared\x18\x04 \x01(\bR\aclearedB\f\n" +
 	"\n" +
 	"_unkept_nsB\x15Z\x13vouch/internal/wireb\x06proto3"
 

@@ -136,6 +136,7 @@ func (m *Keeping) CloneVT() *Keeping {
 	}
 	r := new(Keeping)
 	r.Through = m.Through
+	r.Cleared = m.Cleared
 	if rhs := m.Directories; rhs != nil {
 		tmpContainer := make([][]byte, len(rhs))
 		for k, v := range rhs {
@@ -348,6 +349,9 @@ func (this *Keeping) EqualVT(that *Keeping) bool {
 		return false
 	}
 	if p, q := this.UnkeptNs, that.UnkeptNs; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
+		return false
+	}
+	if this.Cleared != that.Cleared {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -686,6 +690,16 @@ func (m *Keeping) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Cleared {
+		i--
+		if m.Cleared {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.UnkeptNs != nil {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.UnkeptNs))
 		i--
@@ -838,6 +852,9 @@ func (m *Keeping) SizeVT() (n int) {
 	}
 	if m.UnkeptNs != nil {
 		n += 1 + protohelpers.SizeOfVarint(uint64(*m.UnkeptNs))
+	}
+	if m.Cleared {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1702,6 +1719,26 @@ func (m *Keeping) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.UnkeptNs = &v
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Cleared", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Cleared = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2583,6 +2620,26 @@ func (m *Keeping) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.UnkeptNs = &v
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Cleared", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Cleared = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -4,6 +4,7 @@ import (
 	"context"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
 	"time"
@@ -113,6 +114,55 @@ func TestARestoreCanUndoAMistakenOrder(t *testing.T) {
 	bed.RunAdmin("decisions", "repeat", archive).OK()
 	openRestored(t, bed, ana)
 	require.Equal(t, "work", ana.Read("doc"))
+}
+
+func TestAnOrderThatWasRepeatedCanBeLeftOutOnlyByRestoringAgain(t *testing.T) {
+	t.Parallel()
+	bed, archive := testbed.Start(t, 1), t.TempDir()
+	ana := bed.Device(1)
+	ana.Write("doc", "work")
+	ana.Wait()
+	take(bed, archive)
+	bed.Shutdown(ana.Name)
+	bed.RunAdmin("folder", "empty", "shared", "--yes").OK()
+
+	advice := regexp.MustCompile(`to empty "shared".* (--except) (\w+)`).FindStringSubmatch(beginRestore(t, bed, archive))
+	require.NotNil(t, advice)
+	bed.RunAdmin("restore", "load", archive).OK()
+	bed.RunAdmin("restore", "load", archive, advice[1], advice[2]).Fails(1, "already acted on")
+	bed.RunAdmin("restore", "load", archive).OK()
+	openRestored(t, bed)
+	beginRestore(t, bed, archive)
+	bed.RunAdmin("restore", "load", archive, advice[1], advice[2]).OK()
+	bed.RunAdmin("restore", "load", archive, advice[1], advice[2]).OK()
+	openRestored(t, bed, ana)
+	require.Equal(t, "work", ana.Read("doc"))
+}
+
+func TestTheAlarmAboutBackupsThatArePutAwayIsClearedUntilTheyAreBack(t *testing.T) {
+	t.Parallel()
+	bed := testbed.Start(t, 1)
+	archive := backUpElsewhere(t, bed)
+	awaitStatus := func(code int) {
+		require.Eventually(t, func() bool {
+			status := bed.RunAdmin("cluster", "status")
+			return status.Code == code && (code == 0 || strings.Contains(status.Stderr, "decisions clear"))
+		}, testbed.Patience, 100*time.Millisecond)
+	}
+	decide := func() (warning string) {
+		bed.RunAdmin("member", "add", "shared", "dev1").OK()
+		return bed.RunAdmin("member", "remove", "shared", "dev1").Stderr
+	}
+	require.Contains(t, decide(), "decisions clear")
+	awaitStatus(1)
+	bed.RunAdmin("decisions", "clear").OK()
+	require.Empty(t, decide())
+	awaitStatus(0)
+
+	take(bed, archive)
+	require.NoError(t, os.RemoveAll(archive))
+	require.Contains(t, decide(), "decisions clear")
+	awaitStatus(1)
 }
 
 // backUpElsewhere leaves the backups under a path that administrators' commands do not find, as on another machine.

@@ -18,7 +18,7 @@ import (
 )
 
 // beginRestore loses a bed's servers, and starts new metadata and block servers that wait for the archive's newest backup.
-func beginRestore(t *testing.T, bed *testbed.Bed, archive string) {
+func beginRestore(t *testing.T, bed *testbed.Bed, archive string) (advice string) {
 	old := t.TempDir()
 	for _, server := range bed.Servers {
 		bed.Kill(server.Name)
@@ -30,10 +30,12 @@ func beginRestore(t *testing.T, bed *testbed.Bed, archive string) {
 	plan.Servers[7].Address, plan.Servers[7].Listen = bed.Server("gateway1").Address, bed.Server("gateway1").Address
 	planFile := filepath.Join(old, "plan.toml")
 	require.NoError(t, config.Save(planFile, plan))
-	testbed.Run(t, "admin", "restore", "init", archive, planFile, bed.Dir, "--authority", filepath.Join(old, "meta1")).OK()
+	setUp := testbed.Run(t, "admin", "restore", "init", archive, planFile, bed.Dir, "--authority", filepath.Join(old, "meta1"))
+	setUp.OK()
 	for _, server := range bed.Servers[:7] {
 		bed.Restart(server.Name)
 	}
+	return setUp.Stderr
 }
 
 func TestAnOpeningThatWasCutShortIsFinished(t *testing.T) {

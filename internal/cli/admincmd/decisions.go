@@ -18,7 +18,7 @@ import (
 )
 
 func decisionsCommand() *cobra.Command {
-	return group("decisions", "Keep administrators' decisions beside the backups, and repeat lost ones", keepDecisionsCommand(), listOrdersCommand(), repeatDecisionsCommand())
+	return group("decisions", "Keep administrators' decisions beside the backups, and repeat lost ones", keepDecisionsCommand(), clearDecisionsCommand(), listOrdersCommand(), repeatDecisionsCommand())
 }
 
 func keepDecisionsCommand() *cobra.Command {
@@ -29,6 +29,30 @@ func keepDecisionsCommand() *cobra.Command {
 	return long(cmd, func(ctx context.Context, admin *cluster.Admin, args []string) error {
 		return admin.FollowDecisions(ctx, args[0])
 	})
+}
+
+func clearDecisionsCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use: "clear", Short: "End the alarm that decisions have not reached the backups, until those are next written", Args: cobra.NoArgs,
+		Long: "For backups that are unplugged, moved or given up. No decision is dropped: administrators' directories keep them.",
+	}
+	return quick(cmd, func(ctx context.Context, admin *cluster.Admin, _ []string) error {
+		err := admin.ClearUnkept(ctx)
+		if err == nil {
+			cmd.PrintErrln("Until the next backup, a restore needs the last decider's directory for 'vouch admin decisions repeat'.")
+		}
+		return err
+	})
+}
+
+// tellOrdersSince lets a mistake be left out before a restore repeats it. 'restore load' reports a copy that cannot be read.
+func tellOrdersSince(cmd *cobra.Command, dir string, m *backup.Manifest) {
+	all, _ := decisions.Copy{Home: dir, Cluster: m.Cluster}.Read()
+	for _, o := range decisions.Orders(all) {
+		if !o.IsWaived() && o.TimeNs >= m.Began.UnixNano() {
+			cmd.PrintErrf("That will repeat %s. If it was a mistake, add --except %s\n", cliutil.Text(o.About()), o.Name())
+		}
+	}
 }
 
 // copyIn takes a directory of backups, or an administrator's.

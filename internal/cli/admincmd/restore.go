@@ -64,6 +64,7 @@ func restoreInitCommand() *cobra.Command {
 		}
 		cmd.PrintErrf("Set up %s for backup %d, of %s. Start its metadata and block servers, and then run:\n  vouch admin restore load %s --admin %s\n",
 			args[2], m.Number, m.Began.Format(time.RFC3339), args[0], filepath.Join(args[2], cluster.AdminName))
+		tellOrdersSince(cmd, args[0], m)
 		return nil
 	}
 	return cmd
@@ -86,8 +87,8 @@ func restoreLoadCommand() *cobra.Command {
 			return err
 		}
 		cmd.PrintErrf("Loaded the metadata and %d blocks.\n"+
-			"If a command or 'cluster status' had said that decisions were not beside the backups, give the directory of the\n"+
-			"administrator or console that made the last one to 'vouch admin decisions repeat'. Then run:\n"+
+			"These backups may lack the last decisions. If the old directory of an administrator or the console survives,\n"+
+			"or another of backups, give it to 'vouch admin decisions repeat'. Then run:\n"+
 			"  vouch admin restore open %s --admin %s\n", progress.Blocks.Load(), filepath.Dir(filepath.Clean(admin.Dir)), admin.Dir)
 		if lacking > 0 {
 			return fmt.Errorf("%d blocks are missing or damaged in the backup; 'vouch admin backups verify' names them. "+

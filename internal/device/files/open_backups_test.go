@@ -41,3 +41,44 @@ func TestADeviceWorksOfflineAfterLosingItsIndex(t *testing.T) {
 		known.Fails(t, "input/output error", err)
 	})
 }
+
+func TestADeletionThatIsSentAgainOutlastsAColleaguesEarlierMove(t *testing.T) {
+	inBubble(t, func(t *testing.T, s *servers) {
+		a, b := s.join("a"), s.join("b")
+		a.mkdir("d")
+		a.write("d/doc", "work")
+		strike := s.disaster(a, b)
+		a.rename("d", "e")
+		settle(a, b)
+		b.remove("e/doc")
+		settle(b, a)
+		strike()
+		b.planOnly()
+		connectInTurn(a, b)
+		var fault error
+		if len(requireSame(b, a)) > 1 {
+			fault = errors.New("the deleted file is back")
+		}
+		known.Fails(t, "is back", fault)
+	})
+}
+
+func TestARewindThatIsRepeatedLateUndoesWhatWasSentAgainMeanwhile(t *testing.T) {
+	inBubble(t, func(t *testing.T, s *servers) {
+		away := s.join("away")
+		away.write("doc", "good")
+		strike, moment := s.disaster(away), quietMoment(away)
+		away.write("doc", "scrambled")
+		away.wait()
+		away.disconnect()
+		tell := s.undo(t, moment)
+		strike()
+		connectInTurn(away)
+		tell()
+		var fault error
+		if requireSame(away)["doc"] != "good" {
+			fault = errors.New("the harm is back")
+		}
+		known.Fails(t, "is back", fault)
+	})
+}

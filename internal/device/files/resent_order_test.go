@@ -55,6 +55,9 @@ func TestLostOpsAreSentAgainAsTheyWere(t *testing.T) {
 					time.Sleep(time.Minute)
 				}
 				want := s.story()
+				strike()
+				connectInTurn(ana)
+				require.Equal(t, want, s.story())
 				for range 2 {
 					strike()
 					ana.stop()

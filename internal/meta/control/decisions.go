@@ -59,9 +59,10 @@ func loadKeeping(r kv.Reader) *wire.Keeping {
 	return &wire.Keeping{}
 }
 
-// keep hears that some directories of backups have the log up to a number.
+// keep hears that some directories of backups have the log up to a number, or that none can be reached.
 func (m *machine) keep(told *wire.Keeping) {
 	stored := loadKeeping(m.tx)
+	stored.Cleared = told.Cleared
 	for _, dir := range told.Directories {
 		others := slices.DeleteFunc(stored.Directories, func(other []byte) bool { return bytes.Equal(other, dir) })
 		stored.Directories = slices.Insert(others[:min(len(others), backupDirectories-1)], 0, dir)
@@ -92,7 +93,7 @@ func Keeping(r kv.Reader, now time.Time) (_ *wire.Keeping, err error) {
 
 // unkeptSince returns zero unless a decision is overdue.
 func unkeptSince(r kv.Reader, now time.Time) int64 {
-	if first := firstUnkept(r); first != nil && now.Sub(time.Unix(0, first.TimeNs)) >= wire.KeepingTime {
+	if first := firstUnkept(r); first != nil && !loadKeeping(r).Cleared && now.Sub(time.Unix(0, first.TimeNs)) >= wire.KeepingTime {
 		return first.TimeNs
 	}
 	return 0
