@@ -37,6 +37,8 @@ An order is kept as its request, not its ops. A rewind of a million files is the
 | A second rewind undid the first, whose repeat now lies past that reach | Repeated ops have their order's time of save. No other administrator's revision has one, and such revisions are always in reach |
 | `empty` spared a locked file, and a restore ends all locks | The order lists what it spared |
 | The restore is meant to undo a mistaken `empty` | `--except`, which is logged too. The backup itself never changes |
+| `--except` comes after the order was repeated, and once reported success over an empty folder | It is refused, and `restore init` names the orders beforehand |
+| The backups are unplugged or deleted, and the cluster stays unhealthy | `decisions clear`. It keeps their paths, since forgetting them would leave a disk that comes back unwritten |
 | A rehearsal writes its decisions beside the real backups | A restore forgets their paths |
 
 ## Authors who missed an order
@@ -59,6 +61,7 @@ A rewind lists the files that it left, as `empty` does. Its repeat had undone a 
 
 ## Left
 
+- A repeated `drop-history` drops old content that a member's lost rewind had brought back. A member who has evicted it cannot send that again. Not repeating the order whenever a save came between would almost never repeat it.
 - Gateways run during a recovery, so an author can plan before the order is repeated. It then sends again what the order undid.
 - A repeated `empty` drops no history past the first revision that a device has added meanwhile. `fsck` then names the missing blocks until `drop-history` is run.
 - A recovery run from another machine than the decider's and the backups' must be given one of those directories.

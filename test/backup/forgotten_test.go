@@ -17,9 +17,9 @@ import (
 )
 
 // beginRestoreWithoutDecisions leaves them to the devices, as when none had reached the backups.
-func beginRestoreWithoutDecisions(t *testing.T, bed *testbed.Bed, archive string) (advice string) {
+func beginRestoreWithoutDecisions(t *testing.T, bed *testbed.Bed, archive string) {
 	require.NoError(t, os.RemoveAll(filepath.Join(archive, decisions.Directory)))
-	return beginRestore(t, bed, archive)
+	beginRestore(t, bed, archive)
 }
 
 func TestWhatWasDecidedAfterABackupOutlastsItsRestore(t *testing.T) {
@@ -96,11 +96,6 @@ func TestMembersDoNotRepeatTheMovesOfADeviceThatIsFrozenForARestore(t *testing.T
 }
 
 func TestAMemberWhoMissedLaterDecisionsBringsNoOldOnesBack(t *testing.T) {
-	t.Run("as devices hand them back", func(t *testing.T) { missLaterDecisions(t, beginRestoreWithoutDecisions) })
-	t.Run("once the restore has repeated them", func(t *testing.T) { missLaterDecisions(t, beginRestore) })
-}
-
-func missLaterDecisions(t *testing.T, begin func(*testing.T, *testbed.Bed, string) string) {
 	t.Parallel()
 	bed, archive := testbed.Start(t, 4), t.TempDir()
 	away, thawed, readmitted, reader := bed.Device(1), bed.Device(2), bed.Device(3), bed.Device(4)
@@ -131,7 +126,7 @@ func missLaterDecisions(t *testing.T, begin func(*testing.T, *testbed.Bed, strin
 		bed.Shutdown(d.Name)
 	}
 
-	begin(t, bed, archive)
+	beginRestoreWithoutDecisions(t, bed, archive)
 	bed.RunAdmin("restore", "load", archive).OK()
 	bed.RunAdmin("restore", "open", bed.Dir, "--none-revoked").OK()
 	bed.Restart("gateway1")
