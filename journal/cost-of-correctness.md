@@ -1,6 +1,6 @@
 # What the corrections cost
 
-The fixes in `bugs/` were timed together against `4751ec8`, three runs each in turn on an idle machine. [performance.md](../docs/performance.md#against-the-last-release) has the table.
+The fixes in `bugs/` were timed together against `4751ec8`, three runs each in turn on an idle machine.
 
 Single saves and large files are within the spread of the runs. Creating 10,000 small files went from 12.3 s to 15.8 s, all of it in the writer's own calls, and saves flat out fell by about a tenth.
 
@@ -9,3 +9,22 @@ No fix was timed alone, so the cause is a guess. The likeliest is [the rule for 
 The same `4751ec8` made those files in 8.5 s on an earlier machine of the same kind, so only figures from one sitting can be compared.
 
 An earlier comparison, of `eedd660` and `d7ddccb` with `aaee897`: a 16 KiB save 6.1 to 9.8 ms, the 10,000 files 5.9 to 8.5 s, mixed saves' p99 36 to 165 ms, and 1 GiB unchanged at 1.5 s.
+
+## The fifth release
+
+| Work | `4751ec8` | `8bde4afb` |
+|---|---|---|
+| 16 KiB save, 2 devices, p50 ms | 8.4, 10.2, 9.6 | 10.7, 11.3, 11.1 |
+| 10,000 files of 4 KiB, s | 12.4, 12.3, 11.4 | 15.2, 15.3, 15.7 |
+| Mixed saves, p50 / p99 ms | 11.4 / 172, 11.4 / 151, 11.8 / 164 | 18.2 / 164, 17.0 / 176, 16.4 / 158 |
+| The same, flat out, saves a second | 998, 1,251, 1,141 | 989, 1,032, 1,041 |
+| 1 GiB, first write to readable, s | 4.30, 1.63, 1.67 | 1.77, 1.74, 1.75 |
+
+Creating many small files takes 24% longer, the median mixed save 49% longer, and all four use 13% more processor time. The first 1 GiB run was also its machine's first large write.
+
+## Marks, the format check and zones
+
+[performance.md](../docs/performance.md#against-the-last-release) has their cost together. None was timed alone. An earlier sitting, of `d31f5b23`, agreed:
+the 10,000 files took 15.6, 17.2 and 15.8 s, against the release's 14.8, 15.5 and 15.2. The benchmark's content is random, so it does not show what checking a known format costs.
+
+A client that may use the process connector now hears every fork on its machine. Idle beside a test run, one woke 1,096 times a second and used 18 ms of each.

@@ -12,7 +12,7 @@ import (
 func Fails(t testing.TB, reason string, fault error) {
 	t.Helper()
 	if fault == nil {
-		t.Errorf("the known issue %q did not show: remove its mark, and its line in the README", reason)
+		t.Errorf("the known issue %q did not show: remove its mark, and its row in docs/known-issues.md", reason)
 		return
 	}
 	Races(t, reason, fault)
