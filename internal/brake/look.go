@@ -141,8 +141,11 @@ func isText(sample []byte) bool {
 		case r < ' ' && (r < '\t' || r > '\r') && r != '\x1b':
 			controls++
 		}
+		if controls*64 > len(sample) || invalid*3 > len(sample) {
+			return false
+		}
 	}
-	return controls*64 <= len(sample) && invalid*3 <= len(sample)
+	return true
 }
 
 // isSignal tells pixels and other measurements from text, when they happen to lie in its range:

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"vouch/internal/gateway/homes"
+	"vouch/internal/gateway/stopwatch"
 	"vouch/internal/wire"
 )
 
@@ -65,9 +66,16 @@ func (f *feed) publish(revisions []*wire.Revision) bool {
 
 	delivered := f.fanOut(update, s.cache.takeInline(f.folder, revisions)) * len(revisions)
 	s.relay.published(revisions)
-	s.stopwatch.consider(f, revisions)
+	s.stopwatch.Consider(s.life, f.folder, revisions, f.members)
 	s.metrics.delivered(delivered, s.cfg.Clock().Sub(time.Unix(0, revisions[0].TimeNs)))
 	return true
+}
+
+func (f *feed) members() (all []stopwatch.Member) {
+	for _, sub := range f.subscribers {
+		all = append(all, stopwatch.Member{Conn: sub.session.conn, Since: sub.session.since})
+	}
+	return all
 }
 
 func (f *feed) forgetOld() {

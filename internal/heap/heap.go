@@ -7,6 +7,8 @@ import (
 	"runtime/debug"
 	"runtime/metrics"
 	"time"
+
+	"vouch/internal/clock"
 )
 
 const (
@@ -14,6 +16,9 @@ const (
 	// Less waste than this is not worth a collection.
 	leastWaste = 2 << 20
 )
+
+// SharesProgram is set at the start by one of many processes of a program, to which giving back its pages is no use.
+var SharesProgram bool
 
 // usage is the heap at one moment, in bytes.
 type usage struct {
@@ -36,19 +41,14 @@ func worthTrimming(trimmed, before, now usage) bool {
 
 // TrimWhenQuiet gives memory back to the system after each busy spell, until ctx ends.
 func TrimWhenQuiet(ctx context.Context) {
-	ticks := time.NewTicker(interval)
-	defer ticks.Stop()
 	var trimmed, before usage
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case <-ticks.C:
-		}
+	for clock.Tick(ctx, interval) {
 		now := measure()
 		if worthTrimming(trimmed, before, now) {
 			debug.FreeOSMemory()
-			releaseProgram()
+			if !SharesProgram {
+				releaseProgram()
+			}
 			trimmed = now
 		}
 		before = now

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"sync"
 
+	"vouch/internal/clock"
 	"vouch/internal/meta/folder"
 	"vouch/internal/meta/formats"
 	"vouch/internal/meta/history"
@@ -153,7 +154,11 @@ func (m *shardMachine) Leading(leading bool) {
 		m.reign.renew()
 		var term context.Context
 		term, m.resign = context.WithCancel(context.Background())
-		go func() { _ = every(term, heartbeatInterval, m.heartbeat) }()
+		go func() {
+			for clock.SleepInStep(term, heartbeatInterval) {
+				m.heartbeat(term)
+			}
+		}()
 		go m.lapseLocks(term)
 	}
 }

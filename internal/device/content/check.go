@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 
+	"vouch/internal/device/content/lazy"
 	"vouch/internal/device/record"
 )
 
@@ -80,12 +81,12 @@ func (v *Version) dropCache() (err error) {
 	if !v.durable.Load() && v.written != [2]bool{} || v.mayBeUnwritten() {
 		return nil // After a failed sync the cache may hold the only copy.
 	}
-	files := []*lazyFile{v.body.file}
+	files := []*lazy.File{v.body.file}
 	if !v.flat {
 		files = v.sides[:]
 	}
-	for _, lazy := range files {
-		if file, absent := lazy.open(0); absent == nil {
+	for _, each := range files {
+		if file, absent := each.Open(0); absent == nil {
 			err = errors.Join(err, file.DropCache())
 		}
 	}
@@ -116,11 +117,15 @@ func (v *Version) checkLayered(ctx context.Context, pace Pace, fill bool) error 
 			return err
 		}
 	}
-	switch base := v.retainBase(); {
-	case base != nil:
+	if base := v.retainBase(); base != nil {
 		defer base.Close()
-		return base.check(ctx, pace, fill)
-	case v.isFlat(): // It was applied meanwhile.
+		if err := base.check(ctx, pace, fill); err != nil {
+			return err
+		}
+	}
+	v.applyMu.Lock()
+	wasApplied := v.isFlat()
+	if v.applyMu.Unlock(); wasApplied { // The base's repairs may have come too late for its body.
 		return v.check(ctx, pace, fill)
 	}
 	return nil
@@ -206,7 +211,7 @@ func (v *Version) isStored(block int) (bool, error) {
 func (v *Version) isCurrent() bool {
 	v.body.mu.RLock()
 	defer v.body.mu.RUnlock()
-	return v.body.current.EqualVT(v.content)
+	return same(v.body.current, v.content)
 }
 
 var errEvicted = errors.New("it was evicted meanwhile")
@@ -219,7 +224,7 @@ func (v *Version) finishCheck(name Name, evictions uint64) (item string, err err
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	stands := func() bool { // The check still speaks for the body.
-		if err != nil || !b.current.EqualVT(v.content) {
+		if err != nil || !same(b.current, v.content) {
 			return false
 		} else if b.evictions.Load() != evictions {
 			err = errEvicted

@@ -12,6 +12,8 @@ import (
 
 	lru "github.com/hashicorp/golang-lru/v2"
 
+	"vouch/internal/device/content/lazy"
+	"vouch/internal/device/content/spool"
 	"vouch/internal/device/patient"
 	"vouch/internal/device/record"
 	"vouch/internal/disk"
@@ -21,7 +23,7 @@ import (
 // recovery rebuilds what was in flight from the journal.
 type recovery struct {
 	*Store
-	directories *withDirectories
+	directories *lazy.Directories
 	versions    map[uint64]*Version
 	reported    []Recovered
 }
@@ -33,10 +35,10 @@ func Open(cfg Config) (*Store, []Recovered, error) {
 	if err != nil {
 		return nil, nil, err
 	}
-	directories := &withDirectories{FS: cfg.Disk}
+	directories := &lazy.Directories{FS: cfg.Disk, Names: []string{bodiesDir, draftsDir}}
 	cfg.Disk = directories
 	s := &Store{
-		cfg: cfg, files: cfg.Disk, sums: sums, hashers: make(chan struct{}, parallelism), spool: spool{home: cfg.Memory},
+		cfg: cfg, files: cfg.Disk, sums: sums, hashers: make(chan struct{}, parallelism), spool: spool.Spool{Home: cfg.Memory},
 		bodies: map[ID]*body{}, untidy: map[*Version]struct{}{}, swept: map[*body]struct{}{}, torn: map[*Version]struct{}{},
 	}
 	if cfg.Descriptors > 0 {
@@ -165,7 +167,7 @@ func (v *Version) verify() (bool, error) {
 		return true, nil
 	}
 	err := patient.Try(v.store.cfg.Disk, func() error {
-		return v.eachUnsynced(false, func(*lazyFile, []byte, int64) error { return nil })
+		return v.eachUnsynced(false, func(*lazy.File, []byte, int64) error { return nil })
 	})
 	if errors.Is(err, ErrDamaged) || errors.Is(err, patient.ErrBad) {
 		return false, nil
@@ -203,7 +205,7 @@ func (v *Version) distrustCache() {
 
 func (v *Version) leftAnything() bool {
 	for _, side := range v.sides {
-		if _, err := v.store.cfg.Disk.Lstat(side.name); !errors.Is(err, fs.ErrNotExist) {
+		if _, err := v.store.cfg.Disk.Lstat(side.Name); !errors.Is(err, fs.ErrNotExist) {
 			return true
 		}
 	}

@@ -11,6 +11,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"vouch/internal/device/content/spool"
 	"vouch/internal/device/quarantine"
 	"vouch/internal/disk"
 	"vouch/internal/sim/faultdisk"
@@ -30,7 +31,7 @@ type rig struct {
 	ctx       context.Context
 	medium    *faultdisk.Disk
 	fs        disk.FS
-	memory    Memory
+	memory    spool.Memory
 	ram       *faultmemory.Memory
 	bytes     *rand.ChaCha8
 	random    *rand.Rand

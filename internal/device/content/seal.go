@@ -1,7 +1,6 @@
 package content
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -160,7 +159,7 @@ func (d *Draft) seal(expected *wire.Content) (*Version, error) {
 	if err := d.v.checkLayout(); err != nil {
 		return nil, err
 	}
-	if expected != nil && !bytes.Equal(content.Hashes, expected.Hashes) {
+	if expected != nil && !wire.SameHashes(content, expected) {
 		return nil, ErrDamaged
 	}
 	return d.sealAs(content), nil
@@ -277,7 +276,7 @@ func (v *Version) saveSums(b *body, content *wire.Content) {
 		return
 	}
 	file := v.store.lazy(recordPath(b.id))
-	defer file.close()
+	defer file.Close()
 	for block := range blockCount(content) {
 		hash := content.BlockHash(block)
 		if IsHole(content, block) || v.base != nil && v.base.body == b && hasBlock(v.base.content, block, hash) {

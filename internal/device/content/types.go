@@ -7,6 +7,7 @@ import (
 	"errors"
 	"io"
 
+	"vouch/internal/device/content/spool"
 	"vouch/internal/device/quarantine"
 	"vouch/internal/device/record"
 	"vouch/internal/disk"
@@ -36,7 +37,7 @@ type NoFetchKey struct{}
 // called from any goroutine; only Fetch may block.
 type Config struct {
 	// Memory, if set, lets a stream of appends be answered before it is stored.
-	Memory     Memory
+	Memory     spool.Memory
 	Disk       disk.FS // Rooted at the device's state directory.
 	Quarantine *quarantine.Store
 	Random     io.Reader
@@ -134,11 +135,11 @@ func (id ID) String() string {
 }
 
 func (m Manifest) frozen() *record.Frozen {
-	return &record.Frozen{Body: uint64(m.Body), Size: m.Content.Size, Hashes: m.Content.Hashes, Sums: m.Record, Partial: m.Partial}
+	return (&record.Frozen{Body: uint64(m.Body), Sums: m.Record, Partial: m.Partial}).With(record.Sheets.Fold(m.Content))
 }
 
 func manifestOf(f *record.Frozen) Manifest {
-	return Manifest{Content: &wire.Content{Size: f.Size, Hashes: f.Hashes}, Body: ID(f.Body), Record: f.Sums, Partial: f.Partial}
+	return Manifest{Content: f.Content(), Body: ID(f.Body), Record: f.Sums, Partial: f.Partial}
 }
 
 func (n Name) label() *record.Label {

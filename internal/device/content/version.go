@@ -4,7 +4,9 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+	"weak"
 
+	"vouch/internal/device/content/lazy"
 	"vouch/internal/device/record"
 	"vouch/internal/wire"
 )
@@ -18,7 +20,7 @@ import (
 type Version struct {
 	store   *Store
 	state   *record.Draft // Nil if it came from Open. Only the journal changes it.
-	sides   [2]*lazyFile
+	sides   [2]*lazy.File
 	hasSide [2]bool // Sides that may exist as files of their own.
 	content *wire.Content
 	sums    []byte // Manifest.Record.
@@ -42,7 +44,8 @@ type Version struct {
 
 	// Under the store's lock.
 	name         Name
-	manifest     Manifest
+	manifest     Manifest // Folded, unless it came from Open.
+	unfolded     weak.Pointer[wire.Content]
 	opens        int
 	children     map[*Version]struct{} // Overlays that read through it.
 	journaled    bool
@@ -62,7 +65,14 @@ func (v *Version) ID() ID { return ID(v.state.GetId()) }
 func (v *Version) Manifest() Manifest {
 	v.store.mu.Lock()
 	defer v.store.mu.Unlock()
-	return v.manifest
+	manifest := v.manifest
+	if manifest.Content.IsFolded() {
+		if manifest.Content = v.unfolded.Value(); manifest.Content == nil {
+			manifest.Content = v.manifest.Content.Unfolded()
+			v.unfolded = weak.Make(manifest.Content)
+		}
+	}
+	return manifest
 }
 
 func (v *Version) currentName() Name {
@@ -143,7 +153,7 @@ func (v *Version) release() {
 func (v *Version) closeSides() {
 	for _, side := range v.sides {
 		if side != nil && side != v.body.file {
-			side.close()
+			side.Close()
 		}
 	}
 }

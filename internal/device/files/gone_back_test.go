@@ -272,12 +272,14 @@ func TestASaveOfAnOpenFileShowsOfflineThoughBothDevicesCreatedIt(t *testing.T) {
 	}
 }
 
-func TestAnEditorFollowsItsOwnSaveThatTheDiskLostAfterItWasSent(t *testing.T) {
-	var fault error
+// conflictsAfterItsDiskLosesASentSave has an editor read what its own device or a colleague wrote, and save it twice.
+func conflictsAfterItsDiskLosesASentSave(t *testing.T, author string) (conflicts int) {
+	t.Helper()
 	inBubble(t, func(t *testing.T, s *servers) {
-		a := s.join("a")
-		editor := newEditor()
-		a.as(editor).write("doc", "first")
+		a, b, editor := s.join("a"), s.join("b"), newEditor()
+		map[string]*member{"a": a, "b": b}[author].write("doc", "first")
+		time.Sleep(time.Minute)
+		a.as(editor).read("doc")
 		time.Sleep(time.Minute)
 		a.as(editor).write("doc", "second")
 		time.Sleep(10 * time.Millisecond)
@@ -286,9 +288,20 @@ func TestAnEditorFollowsItsOwnSaveThatTheDiskLostAfterItWasSent(t *testing.T) {
 		a.start()
 		a.as(editor).write("doc", "third")
 		a.connect()
-		if a.wait(); len(a.Conflicts()) > 0 {
-			fault = errors.New("a needless conflict copy")
-		}
+		a.wait()
+		conflicts = len(a.Conflicts())
 	})
+	return conflicts
+}
+
+func TestAnEditorFollowsItsOwnSaveThatTheDiskLostAfterItWasSent(t *testing.T) {
+	require.Zero(t, conflictsAfterItsDiskLosesASentSave(t, "a"))
+}
+
+func TestAnEditorFollowsItsOwnSaveOfAColleaguesFileThatTheDiskLost(t *testing.T) {
+	var fault error
+	if conflictsAfterItsDiskLosesASentSave(t, "b") > 0 {
+		fault = errors.New("a needless conflict copy")
+	}
 	known.Fails(t, "a needless conflict copy", fault)
 }

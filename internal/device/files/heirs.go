@@ -1,7 +1,6 @@
 package files
 
 import (
-	"vouch/internal/device/entry"
 	"vouch/internal/device/intent"
 	"vouch/internal/device/order"
 	"vouch/internal/doubt"
@@ -17,7 +16,7 @@ func (c *Core) arrive(p Process, parent *file, place *wire.Place, kind wire.Kind
 	if e == nil {
 		e = c.add(key{parent.folder, c.newID()}, kind)
 	} else if e.isDir() {
-		c.noteRemade(e)
+		c.deletions.NoteRemade(e.view())
 	}
 	if e.Place = place; e.Agreed == nil && c.crossedFrom(e).isPrivate() {
 		e.Ignored = true
@@ -80,7 +79,7 @@ func (c *Core) transfer(from, to *file, judged intent.Placing) {
 		}
 		from.Saved.Doubt = doubt.IfUnread(doubt.OfContent(from.Doubt()), judged.Unread)
 		copies := from.Copies()
-		to.Earlier = append(to.Earlier, to.keepForFallback()...)
+		to.Earlier = append(to.Earlier, to.AsEarlier()...)
 		for _, earlier := range copies[:len(copies)-1] {
 			earlier.Parent = to.Agreed.GetParent() // Its own belongs to another file's chain.
 			to.Earlier = append(to.Earlier, earlier)
@@ -91,14 +90,4 @@ func (c *Core) transfer(from, to *file, judged intent.Placing) {
 	from.Saved, from.Unsent, from.AttributesUnsent = nil, nil, false
 	c.save(from)
 	c.save(to)
-}
-
-// keepForFallback returns the saved content as it should be kept in Earlier.
-func (e *file) keepForFallback() []*entry.Stored {
-	if e.Saved == nil {
-		return nil
-	}
-	old := e.Saved.CloneVT()
-	old.Parent, old.Attributes = e.Agreed.GetParent(), e.Saved.Attributes
-	return []*entry.Stored{old}
 }

@@ -15,8 +15,9 @@ import (
 func (c *Core) Rename(p Process, from Node, fromName string, to Node, toName string, mode RenameMode) error {
 	c.decideBeforeName(0, from, fromName)
 	c.decideBeforeName(0, to, toName)
-	c.mu.Lock()
+	c.mu.LockEagerly()
 	defer c.unlock()
+	c.intent.BeforeCall(p)
 	if from == Root {
 		return syscall.EPERM
 	}
@@ -149,7 +150,7 @@ func (c *Core) move(p Process, e *file, place *wire.Place) {
 	}
 	judged := m.Place(e.view(), heir.view())
 	if heir != nil {
-		defer c.passOn(e.key)
+		defer c.deletions.PassOn(e.shared())
 		c.keepStranded(heir)
 		if heir.Saved != nil && e.strandsSave() {
 			defer c.undoDeletion(e.key)

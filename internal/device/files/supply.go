@@ -5,7 +5,6 @@ import (
 
 	"vouch/internal/device/content"
 	"vouch/internal/device/supply"
-	"vouch/internal/device/tree"
 	"vouch/internal/wire"
 )
 
@@ -13,11 +12,10 @@ import (
 type forSupply struct{ view }
 
 func (c *Core) newSupply() *supply.Supply {
-	return supply.New(forSupply{view{c}}, c.cfg.Remote, c.cfg.Disk, tree.Table(blockTable))
+	return supply.New(forSupply{view{c}}, c.cfg.Remote, c.cfg.Disk, blockTable)
 }
 
-func (v forSupply) IsClosed() bool                   { return v.c.closed }
-func (v forSupply) MayHearSoon(since time.Time) bool { return v.c.mayHearSoon(since) }
+func (v forSupply) MayHearSoon(since time.Time) bool { return v.c.showing.MayHearSoon(since) }
 
 var withoutFetch = supply.WithoutFetch
 

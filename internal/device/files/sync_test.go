@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"vouch/internal/device/files"
+	"vouch/internal/device/names"
 	"vouch/internal/wire"
 )
 
@@ -550,7 +551,7 @@ func TestOwnRestoreMakesNobodyStale(t *testing.T) {
 func TestFullFolderRefusesNewNames(t *testing.T) {
 	inBubble(t, func(t *testing.T, s *servers) {
 		a := s.join("a")
-		a.PretendNames(files.MaxNames - 1)
+		a.PretendNames(names.Max - 1)
 		a.write("last", "1")
 		_, err := a.tryOpen("one more", overwrite)
 		require.ErrorIs(t, err, syscall.EDQUOT)

@@ -7,6 +7,7 @@ import (
 
 	"vouch/internal/clock"
 	"vouch/internal/device/content"
+	"vouch/internal/device/content/spool"
 	"vouch/internal/device/downloads"
 	"vouch/internal/device/entry"
 	"vouch/internal/device/finished"
@@ -34,7 +35,7 @@ type Config struct {
 	Random     io.Reader
 	Logger     *slog.Logger
 	// Memory, if set, speeds up streams of appends.
-	Memory  content.Memory
+	Memory  spool.Memory
 	Buffers content.Buffers // Nil means content.Pooled.
 	// Outside, if set, is a directory beyond the state's that need last only as long as running programs do.
 	Outside disk.FS

@@ -25,7 +25,7 @@ func (c *Core) reviewSharing(e *file) {
 		c.save(e)
 	}
 	if e.Ignored {
-		c.reviewOwed(e)
+		c.owed().Review(e.view())
 	}
 }
 

@@ -37,7 +37,9 @@ func (j *Judge) Edit(p Process, h *Handle, change Edit, journals func(held.Edit)
 	}
 	described := h.Describe(change)
 	if h.Use != nil {
-		w.LastUse = h.Use
+		if w.LastUse = h.Use; change.Offset > described.Size {
+			h.Use.Skipped()
+		}
 		if described.Writer = h.Use.Writer(finished.ID(p)); h.Use.byIgnoredName {
 			described.Writer += "/ignored" // So that its append by the other name releases nothing.
 		}

@@ -3,7 +3,6 @@ package syncer
 import (
 	"context"
 	"errors"
-	"time"
 
 	"vouch/internal/clock"
 	"vouch/internal/rpc"
@@ -37,7 +36,7 @@ func (s *Syncer) awaitShown(ctx context.Context, request *wire.AwaitRequest) (*w
 
 // reportDamage tells the administrators what the device found on itself.
 func (s *Syncer) reportDamage(ctx context.Context) {
-	for clock.Sleep(ctx, time.Second) {
+	for clock.Tick(ctx, soonestKeep) {
 		if !s.link.Status().Connected {
 			continue
 		}

@@ -7,6 +7,7 @@ import (
 	"maps"
 	"net"
 	"slices"
+	"strconv"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -72,8 +73,8 @@ func (t *Tracker) Register(mux *rpc.Mux) {
 	wire.TrackerSources.Handle(mux, func(_ context.Context, _ *rpc.Conn, request *wire.SourcesRequest) (*wire.Sources, error) {
 		return &wire.Sources{All: t.cfg.Members(request.Folder)}, nil
 	})
-	wire.TrackerSeek.Handle(mux, func(_ context.Context, _ *rpc.Conn, request *wire.SeekRequest) (*wire.Sources, error) {
-		return t.seekHere(request)
+	wire.TrackerSeek.Handle(mux, func(ctx context.Context, _ *rpc.Conn, request *wire.SeekRequest) (*wire.Sources, error) {
+		return t.seekHere(ctx, request)
 	})
 }
 
@@ -93,13 +94,13 @@ type Place struct {
 	source atomic.Pointer[wire.Source]
 }
 
-// Greeted notes a hello. A device listens only at its own address.
+// Greeted notes a hello.
 func (p *Place) Greeted(hello *wire.HelloRequest) {
-	kept := &wire.HelloRequest{}
+	kept := &wire.HelloRequest{ShareHost: hello.ShareHost}
 	if net.ParseIP(hello.Address) != nil {
 		kept.Address = hello.Address
 	}
-	if host, _, err := net.SplitHostPort(hello.Listening); err == nil && host == kept.Address && len(hello.Listening) <= longestText {
+	if len(hello.Listening) <= longestText {
 		kept.Listening = hello.Listening
 	}
 	p.hello.Store(kept)
@@ -111,23 +112,26 @@ func (p *Place) Address() string { return p.hello.Load().GetAddress() }
 // Source returns the device as in its last welcome, or nil if that named no site.
 func (p *Place) Source() *wire.Source { return p.source.Load() }
 
-// Locate puts a device's site in its welcome.
+// Locate puts a device's site in its welcome. It listens only at its own address, or on loopback if its share host is all its site.
 func (t *Tracker) Locate(p *Place, device identity.Peer, assigned string, welcome *wire.Welcome) {
 	hello := p.hello.Load()
-	site := t.sites.Load().Of(assigned, hello.GetAddress())
-	if site == nil || hello.GetAddress() == "" {
+	site, address := t.sites.Load().Of(assigned, hello.GetAddress()), hello.GetAddress()
+	if site == nil && hello.GetShareHost() != 0 { // No site's name has a space.
+		site, address = &wire.Site{Name: "share host " + strconv.FormatUint(hello.ShareHost, 16)}, "127.0.0.1"
+	}
+	if site == nil || address == "" {
 		p.source.Store(nil)
 		return
 	}
 	source := &wire.Source{Name: device.Name, Key: device.Key, Site: site.Name}
-	if !site.NoNeighbours {
+	if host, _, err := net.SplitHostPort(hello.Listening); err == nil && host == address && !site.NoNeighbours {
 		source.Address = hello.Listening
 	}
 	p.source.Store(source)
-	welcome.Site, welcome.Address = &wire.Site{Name: site.Name, NoNeighbours: site.NoNeighbours, Port: site.Port}, hello.Address
+	welcome.Site, welcome.Address = &wire.Site{Name: site.Name, NoNeighbours: site.NoNeighbours, Port: site.Port}, address
 }
 
-// Sources returns a device's nearest neighbours in a folder, and one of its site's caches.
+// Sources returns a device's neighbours in a folder, and one of its site's caches.
 func (t *Tracker) Sources(ctx context.Context, asker *wire.Source, request *wire.SourcesRequest) (*wire.Sources, error) {
 	if asker == nil {
 		return &wire.Sources{}, nil
@@ -140,7 +144,7 @@ func (t *Tracker) Sources(ctx context.Context, asker *wire.Source, request *wire
 		}
 	}
 	// All of a folder's members use the same cache, so its blocks enter once.
-	all := append(swarm.Nearest(asker.Name, members, swarm.Degree), swarm.Nearest(folderName(request.Folder), caches, 1)...)
+	all := append(swarm.Neighbours(asker.Name, members), swarm.Nearest(folderName(request.Folder), caches, 1)...)
 	return &wire.Sources{All: all, Members: uint32(len(members))}, nil
 }
 

@@ -132,6 +132,7 @@ type Probe struct {
 	At            Time
 	Device        int32
 	Cause, Effect uint32
+	Learned       uint32 // How far the device had read the log when it showed the effect.
 	Absent        bool
 	Size, Mtime   int64
 }
@@ -184,7 +185,9 @@ type Outage struct {
 	Span
 	Device    int32
 	Event     int
-	Recovered Time // When it was in sync again.
+	Recovered Time // When it was in sync again, or else was next harmed.
+	// InSync is Recovered, except that a scattered fault does not cut it short. It excuses nothing.
+	InSync Time
 	// ForgotIndex, if set, is when it lost the record of its latest saves.
 	ForgotIndex Time
 }

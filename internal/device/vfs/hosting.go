@@ -1,0 +1,32 @@
+package vfs
+
+import "vouch/internal/device/seen"
+
+// Machine is the one program that stands for all those of a hosted device's Mac or PC.
+const Machine = seen.Machine
+
+// Asking is how the Machine asked for a close.
+type Asking uint8
+
+const (
+	// Unasked is the close of a file whose connection was lost.
+	Unasked Asking = iota
+	// Asked is also how the files of a killed program end.
+	Asked
+	// AskedAfterSync follows an fsync, with no write between.
+	AskedAfterSync
+)
+
+// Hosting is a hosted device's FileSystem.
+type Hosting interface {
+	// Serves reports a Samba process that tells what its client does.
+	Serves(p Process) bool
+	// Order is an ioctl of such a process.
+	Order(h Handle, order uint32) error
+}
+
+// HostedProcesses is a hosted device's Processes.
+type HostedProcesses interface {
+	// IsScratch reports a path that only the Machine's saves in progress use.
+	IsScratch(path string, isDir bool) bool
+}
