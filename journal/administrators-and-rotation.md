@@ -96,24 +96,3 @@ Long commands now follow the map. The fleet ran before metadata servers changed 
 
 Whoever has not heard of the rotation can be deceived by the old key, and nothing that reaches them later can be told from the thief's version.
 Before the rotation, the thief is an administrator, and may leave a server or a device behind. The command prints who crosses over, and a person has to read it.
-
-## Finer cases
-
-[The manual](../docs/administrators.md) gives the rules. These are the cases that they came to at `5bf5791d`.
-
-Every server refuses that key within a second or so, and ends its open connections. A console that runs with it exits.
-A server that is cut off from the control group does so once it is back in touch, and remembers across restarts. From ten seconds into the cut, it serves no data to any administrator or server.
-Nobody can remove themselves, so one working administrator always remains. The name can be used again, and the old directory stays refused.
-
-| Who | Until `retire` | After it |
-|---|---|---|
-| Running servers and consoles, connected devices | Move within seconds. Devices keep their connections | |
-| A server or a device that is away | Moves when it returns | The same, after any number of rotations. Its old certificate serves for nothing but that |
-| An administrator | Moves at the next command | The same. A read-only directory works, but is listed as not moved |
-| A device of an earlier release | Goes on syncing, but cannot move | Cannot connect, and keeps its saves. Once upgraded it moves and sends them |
-| An unused token from before | Works | Is refused |
-
-With 4,000 connected devices saving 150 times a second, all had moved in under 6 s, none reconnected and no save failed. That was `vouch-sim run` on one
-busy 32-core machine, with the commands run against its kit. To crash rotations at random moments, and to rotate a released cluster:
-
-    go test ./test/faults -run Rotat -rotations 20 -from /path/to/released/vouch

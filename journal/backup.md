@@ -90,40 +90,3 @@ Devices have since come to [keep their ops](sending-ops-again.md), and a restore
 ## Limits
 
 - A member that connects before the author keeps a copy in quarantine which turns out to be needless. Waiting for the author instead would leave it showing a file that the servers lack, perhaps for ever.
-
-## Finer cases
-
-[The manual](../docs/backup.md) gives the rules. These are the cases that they came to at `5bf5791d`.
-
-| Event | What happens |
-|---|---|
-| It is interrupted, or the servers do not answer for 30 s | No backup is added. The next run uses what was copied |
-| The disk fills | The same, and it stops with room to spare for `drop`. With no backup named, `drop` frees only what failed runs left. If another program takes that room too, every command but `list` exits 1 until a few MiB are free |
-| Another command is using the directory | It exits 1 at once. `list` always works |
-| The cluster has no good copy of a block | The backup is added without it, and the command exits 1 |
-| `verify` finds damage | It exits 1, and names each block's folder and file. The next backup rereads all that it needs of that shard, and copies again what is bad, if the cluster still retains them, which mends the earlier backups too |
-
-A device finds out what the servers lost when it next connects, and sends nothing until then. First it hands back the removals, freezes and revocations
-of the last 90 days that it has heard of. In a folder or group of over 500 devices, only some hear. They are signed, and come with the decisions that lifted them. The last decision wins, but gives no more than the backup did.
-
-A device that has missed a rotation has only the replaced authority's signature, which [may be forged](../docs/administrators.md#rotating-the-authority). Its list lifts nothing, touches only devices
-that share a folder with it, and makes a revocation, disabling or deletion a removal from those folders and from the groups that have them. It shortens no grant, and revokes no farm's token or node. It counts for 90 days after the restore, if that authority was still in use at the backup.
-The audit log names the device. Check those entries, and repeat the true ones.
-
-What is sent again [collides](../docs/syncing.md#when-changes-collide) with work done since the restore as offline work does: an edit becomes a conflict copy, and a deletion
-of an edited or moved file is dropped, as is one beneath a moved directory. Only the author sends it, so there is one copy. A move made since the restore stands.
-A move that is sent again undoes the deletions since the restore that its author had not received. A lost deletion outlasts all that it had the first time, whoever connects first.
-[Locks](../docs/locks.md), quotas and [the brake](../docs/brake.md) judge it as they did the first time, so a mass deletion of others' files has to be approved again.
-A stop in the backup that the device has since got past is ended, along with any order to discard.
-
-| Files | 100,000 | 1,000,000 |
-|---|---|---|
-| First backup | 14 s, 127 MiB added, 74 MiB of memory | 90 s, 1.2 GiB added, 93 MiB of memory |
-| Again, unchanged | 0.5 s, nothing added | 0.2 s, nothing added |
-| After 100 new files | 1.4 s, 7.5 MiB added | 3.7 s, 17 MiB added |
-| Pack files by then | 4 | 10 |
-| `verify` | 6 s, 68 MiB of memory | 30 s, 137 MiB of memory |
-| `drop` | 0.7 s, 68 MiB of memory | 1.9 s, 146 MiB of memory |
-| `restore load` | 15 s, 96 MiB of memory | 72 s, 166 MiB of memory |
-
-Nothing larger has been run. Memory is bounded by the caches of four open indexes, 128 MiB each, and about 100 bytes for each of their packs of 256 MiB.

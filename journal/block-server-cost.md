@@ -136,8 +136,6 @@ up to 50 servers. What still grows is each idle connection's ping, and probes be
 
 ## Small changes to large blocks: a design, not built
 
-[Appends](appends.md) have since been done another way.
-
 301 appends of 64 bytes to a 2 MiB log store 1.8 GiB, because each revision is a new block.
 
 | Option | Flaw |

@@ -4,7 +4,7 @@
 
 A script scrambled 4,355 files on one device, and another member had them all within 20 s. Every write was recorded and finished on purpose,
 so none of the device's rules had anything against it. Goals: at most 100 scrambled files and 500 deletions reach anyone; an import, a build,
-deleting one's own output, rendering again, `git checkout` and a rewind are never stopped.
+deleting one's own output, rendering again, `git checkout` and a rewind are never stopped. 
 
 ## The rule, and those that lost
 
@@ -184,40 +184,3 @@ Only the intention differs, so no rule on programs, bytes or counts can part the
   for the others, and every command exited 0. A rewind passes the brake, so nothing had required that order. A discard now undoes under its own path.
 - Shard commands other than commits carried no time. An order to discard was dated 1970, so the device's work seemed to be later than it, and was let through. A test with the device offline found it.
 - A folder that rebuilds its index waits until its queue has been asked about. Frozen, it would have given `EIO` until thawed; a deferral now counts as an answer.
-
-## Finer cases
-
-[The manual](../docs/brake.md) gives the rules. These are the cases that they came to at `5bf5791d`.
-
-**Discarding** takes back every unsent change at or under the path, the harmless ones too, so stop the program first. After a restore, work that waits to be sent again is among them. What they saved
-goes to [quarantine](../docs/integrity.md), which needs room for it, and the files come back from the servers. You can discard some files and approve the rest. A file that was moved over a discarded one comes back too, unless its name has been filled again: its bytes are then in quarantine.
-That works offline too, once the device has heard of the stop. If it has not, and changes under the path are unsent, `discard` exits 1. A copy of
-a refused commit that the network has delayed is never taken, whatever is decided meanwhile.
-
-`discard` then offers a [rewind](../docs/using.md#rewinding) of what the device has done under the path since the harm began. Once nothing is left, the brake is off, and the
-offer covers the whole folder. `--undo` says yes in advance, and exits 1 if the brake was not on or the servers cannot be asked. Without it, a script is only shown the command.
-Approving leaves what got through, and shows the command too.
-
-The harm began with its latest run, by when the changes were saved, or with the deletions that led straight up to it, even those that do not count.
-A pause of 15 minutes ends a run, and so does 3 minutes a file after fewer than five deletions.
-Earlier runs, and such deletions from before another save, are not undone, since the work between them would be too: `discard` shows that command, and `--undo` exits 1 if they scrambled any file or destroyed 40.
-Nor is harm in the device's other folders, where it has gone on working. If that was of the same run, or is as grave, `discard` shows its command and raises its alarm, and `--undo` exits 1.
-
-| A change that | A colleague's file | One's own |
-|---|---|---|
-| deletes it, cuts it to under an eighth or its text by a third, or replaces it with unlike content | 1 | 0 |
-| turns text or a known format into noise or unknown data, or the trailer of a JPEG, PNG, PDF or zip into noise | 5 | 5, unless it was under 32 bytes or grows past twice its size and 4 KiB |
-| adds noise of about its size beside it, as `x.locked` beside `x` | 5 | 5, unless the file was noise |
-| turns noise into noise that begins otherwise | 5 | 0 |
-| keeps its exact length, and either makes it unlike itself or changes the middle of a compressed format of 256 KiB or more, other than EXR and DDS | 5 | 0 |
-| deletes it within a minute of creating a file of noise | 5 | 0 |
-| leaves similar text, the same known format, the same first four bytes of other data, or the same first 4 MiB | 0 | 0 |
-| replaces data of an unknown format with other data of the same length that is neither noise nor zeros, as with raw frames and caches | 0 | 0 |
-| deletes it after compressing it to `x.gz`, `x.xz`, `x.zst` or `x.bz2` | 0 | 0 |
-| is dropped or becomes a conflict copy, since the file has been saved meanwhile | 0 | 0 |
-| would count 1, but is under `node_modules`, `site-packages` or `__pycache__` | 0 | 0 |
-| deletes it within an hour of saving its bytes in [another folder](../docs/syncing.md#moves-between-folders) | 0 | 0 |
-| is part of a rewind, or is made by `git`, `git-lfs`, `svn`, `p4`, `jj` or `fossil`, except in `clean` and `cleanup` | 0 | 0 |
-
-Noise is what passes for uniformly random. Texts are compared without their numbers and checksums. The gateway judges 3 KiB from the start, middle and end of a file's first block. Content that it has not seen counts as unlike. The shard keeps each
-revision's look and each device's count, so both outlast any restart. The gateway adds what the device has used in other folders, [on any gateway](homes.md#a-devices-connections). It asks those shards once the device has done harm, or sends four ops that could.

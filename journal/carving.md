@@ -56,7 +56,7 @@ From before the first step to after the last, a file went from 596 µs to 562, b
 
 ### What stays, and why
 
-- **`Wait`** read nearly all of the core's state, and left only in [the third carving](#the-third-carving), as did most reads of `/proc`.
+- **`Wait`** reads nearly all of the core's state. Outside, it would only have forwarded.
 - **What acts on a verdict,** in `ends.go`, `misgivings.go`, `doubts.go` and `replan.go`: about 300 lines that assign to entries or rewrite the queue. Their judgements have left.
 - **Reads of `/proc` under the core's lock.** Only the search of a piped reader's relatives was moved out. `finished.Use` still looks at each open, first write, close and release, and `seen` at each new process.
   `process.Table` has one lock, so moving some of those would leave the rest waiting on it. All must go at once, as looks that are taken before the call. That was not tried.
@@ -67,36 +67,6 @@ From before the first step to after the last, a file went from 596 µs to 562, b
 - **That a tested script could be replayed on a newer tree unchecked.** It twice lost a line that someone had just added. Once that was a map's creation, and every device panicked for four minutes.
 - **That only compiled code names the core's files.** The campaign removes defences by their text, and three of those had moved.
 - **That the benchmark ran.** It had rotted before the first step, and nothing was timed until after the last.
-
-## The third carving
-
-`files` went from 14,216 lines to 12,092, in one step. No assertion changed, and the step was not timed alone.
-
-| Part | Owns |
-|---|---|
-| `backlog` | The entries that are behind, who blocks whom, and who is to get each name |
-| `transfers` | Downloads, their failures, damage, and what ignored files are owed |
-| `showing` | What is not yet durable or known, and so when a call may be answered |
-| `names` | The tables of names, their counts and cookies, and the walks |
-| `deletions` | What each deletion had seen |
-| `health` | Notices, incidents and the store's reports |
-| `catchup` | Waiting, and hearing the rules before sending |
-| `accepting` | Nothing: it finds the files that a command means |
-
-`Wait` could leave once what it read had owners. The move was one script, tried on a copy and replayed on the newest tree, in which a replacement fails unless its text is there. So others' files were taken for four minutes.
-
-### Looks before the lock
-
-| Option | Result |
-|---|---|
-| A lock for each `finished.Use`, called outside the core's | Not built. It reorders the evidence, and some 25 questions that are asked under the core's lock would wait on it |
-| Each call takes its looks first, and the rules are answered from those | Chosen: package `ahead`. The rules are untouched, and a question that was not foreseen is still answered |
-
-Saves, reads, renames and deletions by a plain program now ask nothing late, which `TestProgramsAreLookedAtWithTheCoreUnlocked` counts. The search for producers is among the looks.
-**A trap:** that search runs only twice for each process, so one taken for an open that then fails has to be given back.
-
-**Still read under the lock:** whether a parent directs its child, a fork's origins, who has a synced or held file open, a mapping's forks, a copier's operands and sources, and ended programs that once missed a name.
-A watch also takes `process.Table`'s lock, which another look may hold. **Waits for the disk under it remain too:** making a draft, opening a body, and reading a database's header.
 
 ## Other systems
 

@@ -94,63 +94,3 @@ A file's name is now dropped instead. The test then passed 21 runs under load, w
 
 The log's order is checked against each device's own times of saving. It at once found that light devices let saves pass their settling deletions. Reasoning about it found
 that a move lost its turn when its file was saved. The campaign does not judge promise 7: its checker follows one file at a time.
-
-## Finer cases
-
-[The manual](../docs/syncing.md) gives the rules. These are the cases that they came to at `5bf5791d`.
-
-A deletion by `install`, `cp`, `mv`, `tar`, `unzip` and the like, of a file that it has not read, is undone if it is killed, fails, stalls for 5 s or loses the client before it makes the new one.
-A power cut undoes any deletion of a file that is still waiting so, unless its directory was fsynced.
-
-History follows the name. Renaming another file over it, or moving or deleting it and writing a new one within
-that time, makes the next revision of the same file, except that a synced file moved over its equal starts a new one. Other devices never see the gap. A directory's time changes
-with the names in it, by each device's own clock. A file that arrives late leaves a time that was set after it, as by `tar`, unless a program has looked at the directory.
-
-A file that is still open, held or ignored holds up nothing. A change that another replaces while it settles, such as a deletion followed by a new file
-of that name, counts as made when it was replaced. What is in a directory that begins to sync leaves in the order in which it was saved.
-A directory of over 1 MiB that is renamed out of an ignored name is `.arriving-ID` on other devices until all its files have come.
-
-| A 16 KiB save, from its close to another device | Takes |
-|---|---|
-| Alone | 10 to 14 ms |
-| Just after a deletion | 30 to 60 ms if it was typed at a prompt; 410 ms if its program goes on |
-| Just after a 1 GiB save, whose blocks went up as it was written | 30 to 160 ms |
-| Just after a 256 MiB save, at `vouch limit --upload 20MiB` | 12 s |
-
-These are the range of three runs in `vouch demo`, on a 32-core AMD EPYC that was busy.
-
-A device is offline when it is paused, 3 s after it loses its gateway, and from its start until it connects. A file whose download is unfinished then shows:
-
-| If | Offline |
-|---|---|
-| No program here has opened or linked the new revision. `stat`, a move and a touch do not count | Its last whole revision, and `vouch status` says so. If a colleague moved the file after that revision, it has its old name, or `NAME (last whole revision)` if that is taken. An edit of that becomes a conflict copy. If it is a save that already has one, an edit made from it continues that until it is renamed, moved or edited, and nothing else done to the name touches the copy |
-| The same, and the file is new | What its name had before, or nothing |
-| A program has | The new revision, whose missing parts give `EIO`, though a read waits out an outage's first 20 s. The last whole one is beside it as `cut (last whole revision).mov`, which cannot be written, does not sync, and goes when the device connects or the file is written over. Copy or move it to keep it. If you delete, move or replace the file after it has been listed, it becomes an ordinary file. A save made from it under the real name is a conflict copy, and so is any overwrite once it has been listed |
-
-A revision whose bytes another file here holds, as after a rename over it, is copied at once, offline too. So is the conflict copy of a save that was made here.
-A write to a file that was open before such a revision came brings its last whole one back, online too, as if it had begun a moment sooner.
-An open fetches the first 4 MiB before it counts, so a file no larger than that stays readable. Offline, a marker may show without its data.
-A kill or a restart changes none of this. The first open, `stat` or listing to meet an arrival syncs it, so a power cut does not take it back.
-That waits for up to a second, or 50 ms for a listing or a deleted name. A power cut can undo the last second's other changes, which include a download that ended
-after it was met, and a file of over 4 MiB that was not opened.
-
-A name that passes to another file, as when two devices create it at once, changes hands in one step, unless that file's revision has to wait.
-
-| Here | Elsewhere, first | Result |
-|---|---|---|
-| Edit | Edit | A conflict copy beside the original, unless the bytes are equal |
-| Edit | Move | The edit follows the file |
-| A copy to a name | Moves the file, or its directory, to that name | They merge. An edit of either that had not seen the merge is a conflict copy, unless it is by another device that had seen the file's move. A deletion is undone |
-| Edit, or a new file in a directory | Delete | The file and its directories come back |
-| Delete | Edit of the file, a save that merged with it, or a new file in the directory | The deletion is undone |
-| Delete | Move of the file, or of a directory above it | The deletion is undone. For a directory's move it stands if the file is newer than the move, was renamed over another, or was replaced while the deletion was queued, by itself or with a directory beneath the moved one |
-| Move of a file, or of a directory above it | Delete | The file comes back where it was moved to, if history still has it, it was not renamed over another, and neither it nor its directory was replaced |
-| Change of attributes | Change of attributes | The mode, the time and each extended attribute take their last change. If together they pass 64 KiB, the later list stands |
-| New file, or a move, to a name | Takes that name | A conflict name, unless the bytes of two new files are equal |
-| New directory | New directory of that name | They merge |
-| Move A into B | Move B into A | The later move is undone |
-
-A database's bytes do not say that it has a journal. So one that is copied in, or written with no journal, is sent a second later, or once its journal has been copied.
-It also waits for up to 8 s while the script that copied it goes on, and for up to 20 s while the same program writes new files. It is held if its program
-has the original open, as `cp` does, and that has a hot `-journal`. Otherwise a journal that comes later, or only in part, is too late:
-others get the database as it was copied, and it is [marked](../docs/doubt.md) when a hot `-journal` comes. Recover a database before you copy it in by hand, or copy the journal first.

@@ -99,21 +99,3 @@ The 6 s is there because opening a file waits for its first block in the same li
 The gateway's own fan-out was 3.8% of it, and is 2.7%. The rest was the transport's: writes 36%, the scheduler 19, collection 11 and beats 9. An update is encoded once for each number of blocks that members have room for,
 an echo needs no goroutine, and a block that is most of its request is cached where it lies. With the transport's changes, one gateway at 6% of peak went from 460 to between 248 and 279 µs for each delivery, and a quarter of the fleet had 215.
 The floor is 50, and the goal 85. Half of what is left is the write and its cipher, at 47 kB for each delivery with the stored copies.
-
-## The rules for a slow link as built, with their numbers
-
-A device that finds a frame half received, or a commit late, sends an empty request. If that waits 2 s behind content, or up to 4 s on a far link, the link is *narrow*.
-The device replaces its main connection, which drops what was queued there, and says why in its hello. Updates then carry at most
-32 KiB of content at a time. All other content uses the four bulk connections: one each way for large blocks, and one each way for the rest,
-which goes back to the main connection if the gateway is at its limit of connections.
-Small fetches there have 256 KiB out, plus what came in the last second. On any link, the small ones that a program waits for go first.
-Of the large blocks that nobody waits for, any link has about a second's worth out, in proven parts if need be.
-The link counts as fast again once no transfer has taken over a second for a minute.
-
-Under a `vouch limit --download` below 4 MiB the link always counts as narrow. Content that came with an update is shown at once, and downloads make up for it.
-
-If a connection ends under a block that had been on its way for 3 s, blocks go one at a time, in pieces of 128 KiB. A drop then loses at most two pieces.
-Each is stored as a block, so any gateway can join them. Under a quota they count as uploads for an hour, and a block goes whole if they do not fit.
-That lasts until there has been no drop for five minutes, or a block has taken under 3 s.
-
-A folder's uploads have 16 MiB in flight, plus a block for each that ended in the last 2 s, up to 20 blocks of the device's 24, and 16 for one file. They have half after a block that took longer. Folders take turns, and share an upload limit equally. In a [site](../docs/sites.md), a file's blocks go one at a time while each takes over 0.4 s.

@@ -126,112 +126,3 @@ a write that was answered and then lost must send it to quarantine.
 
 A trial found healthy devices called sick just after they joined a folder. Joining audits the folder, and the audit skipped names that were marked for the *next* round,
 but not those that the same round had yet to link. Each of those was "missing". The round now keeps its own list. The test failed 30 times in 30 before that.
-
-## Finer cases
-
-[The manual](../docs/integrity.md) gives the rules. These are the cases that they came to at `5bf5791d`.
-
-Offline, a read of a rotten page fails with EIO and the rest of the file stays readable. A save on top of a
-rotten or unfetched block waits on the device until that block can be fetched, because its hash cannot be known before.
-The file can be edited, replaced or deleted meanwhile, and each save still becomes its own revision.
-
-A save that the index itself lost, with its last unsynced changes, is quarantined unless the servers have it.
-On a disk too full to record anything, the client still starts, and deleting a file that has been sent frees its room
-at once. On xfs it takes no commands until there is room. While a block server does not answer, no rotten save is declared lost,
-since that server may have its block.
-
-**What the disk cannot record is neither shown nor sent,** so a restart shows nothing older than was shown before. The index keeps 2 MiB of room ahead of
-itself, which lasts a full disk a few thousand changes. Once that is used up, or the disk fails, changes from other devices wait and `vouch status` says so.
-While the index cannot be written, `mv`, `mkdir`, `chmod` and the like fail, since a restart would undo them. A full disk still takes deletions.
-On a disk that fails, or copies on write, the names that changed in its last second give EIO until it works again or the client restarts.
-A download that such a disk could not sync before a crash is kept on demand.
-
-Past its first 4 MiB, and while 1 GiB is free, a file that is written in order is answered from 8 MiB in `/dev/shm` and stored within
-milliseconds. If the client is killed, its next start stores what is left there, unless `/dev/shm` was emptied, as a container's restart does.
-Those bytes carry a CRC-32C from the program's buffer. If they are damaged, or the draft has gone back to an earlier state, that start leaves them out.
-While the client runs, such damage or a disk's error shows at the program's next write, fsync or close, and the file goes to quarantine.
-
-A download replaces a file only once it is complete. A small change to a large file is written beside it and
-made durable first, then copied in; recovery finishes a copy that was cut short.
-
-Only these errors can count against a file: EIO, EBADMSG, EILSEQ, ENODATA and EUCLEAN, and those that say that something else has
-taken its name. Even they may only mean that the disk is unplugged. One counts as a bad sector once it has come ten times while the
-same disk wrote and read something else, or, if it is full, read something else.
-
-Any other error, such as a lack of descriptors, memory or room, says nothing about a file however long it lasts. The client keeps trying,
-serves reads from the servers if it can, and at a start exits with the error. A program whose write fails is told, and that save is torn or held unless it writes those bytes again.
-
-Files that programs hold open keep at most half of the client's descriptors. Any more are opened anew for each call. Each process that has a file
-open for writing takes one more.
-
-| What cannot be read | Vouch |
-|---|---|
-| A file that the servers have | Fetches the block, and writes it over the bad one |
-| An unsent save | Waits as long as the whole disk fails. A bad sector gets ten minutes before the save counts as lost, and ten more to be copied. Then it quarantines every page that it can read |
-| The index, the journal of drafts, or a file in a rebuild, with a bad sector | Takes that page for rot |
-| The index or the journal, on a disk that is failing as a whole | Exits with the error, and judges nothing. The service starts it again |
-| Anything else | Says so in `vouch status`, and keeps trying |
-
-| A bit flips in | Then |
-|---|---|
-| Bytes that are being read, hashed or copied for an edit | The step is done again |
-| A download | It is fetched again |
-| The only copy, on its way to the disk, or a draft's record | The save goes to quarantine as lost |
-| The index's table | The page's CRC-32C locates it, and it is put back. Worse damage ends the client, whose next start reads the disk |
-| A queued op | The index's copy takes its place. If that is bad too, a new file is held, a save is quarantined, and any other change is undone |
-| A commit or a block that is being compressed, patched or sent | The gateway refuses it, and it is sent again |
-
-| A file under `STATE/files` that | Is |
-|---|---|
-| Holds a current revision that no other file here does, under any name | Adopted |
-| Holds an earlier revision of a file of that name | Replaced. Only the blocks that differ are fetched |
-| Shares some blocks with the revision at its path | Repaired like any rot. A read of a bad block waits up to 30 s for step 2 to end, then fails with EIO |
-| Is ignored by a `.vouchignore`, by its copy under `STATE/files`, or by one of the top one's last 8 revisions | Kept on this device, as is such a link or empty directory |
-| Is none of these, even an unsent copy of another file | Quarantined |
-
-If the journal of drafts is behind as well, step 2 hashes every stored file, and files on demand lose the parts that had been fetched.
-
-Offline, a rename or a deletion from the last second before a crash may be undone, and a save too after a power cut, or a rollback to within that second.
-A device that has lost the witness too, and all its files, is a new device: its files appear as they arrive.
-
-After a sync of the disk has failed, the page cache may hold the only copy of a recent edit in place, so a scrub first writes those out again.
-While the disk refuses that, it checks such a file in the cache.
-
-A rotten file of up to 64 MiB is kept whole. Of a larger one, the damaged blocks are kept at their own offsets
-in a sparse file. So is an unfinished edit of a file on demand, if the rest is over 64 MiB or cannot be fetched.
-Such a fragment cannot replace its file: `restore --to` copies it elsewhere.
-
-A save is checked as it is set aside, and rot in the file beneath an edit is repaired from the servers. If some bytes still fail, the reason says so, and
-that item too needs `--to`. So does one whose directory has become a symbolic link, or whose name holds an ignored file or a colleague's later save. An item is listed only once it is whole.
-
-| Under `STATE` | Holds | If it is lost |
-|---|---|---|
-| `store/ID` | Each file's bytes, as a plain file that never moves | Linked back from `files/` at the next start, or fetched. A single one is by a scrub |
-| `files/FOLDER/PATH` | Hard links to those, by name | Linked again by a scrub, or when the file is opened |
-| `files.current` | Nothing. It exists while the disk takes what is written | The next start checks every link |
-| `waiting` | The changes that have not left at once, for a rebuild to report | Written again at the next start |
-| `index/` | The index, and the page sums of large files | Rebuilt |
-| `index.witness` | How far the index has got, and in which run of the client | Written again. Only the anchor can then expose a rollback |
-| `index.reached.*` | Nothing. Its name is the witness while a full disk cannot write that | As for the witness |
-| `seen` | What running programs knew at a clean stop | Nothing, unless [`/dev/shm` was emptied too](../docs/programs.md#stale-programs) |
-| `pins/` | An empty file for each pin and unpin | A rebuild forgets them |
-| `owner.toml` | Which cluster and device the files belong to | Written again at the next start. If `identity.pem` is lost too, `enrol` refuses the state |
-| `undone.txt` | The changes that a rebuild undid | `vouch status` stops mentioning them |
-| `quarantine.spare` | Nothing. It keeps [room](../docs/room.md#a-devices-own-disk) for one description | Made again at the next start |
-| `drafts/` | The journal of what is in flight, and the changed pages of edits | A whole save that the index names is found by its hash, as is an edit that had been copied in. An unsent edit in place that a later save or deletion has replaced is reported as lost. Other unsent work is quarantined as far as it is left, without its name if the index is lost too |
-| `store/anchor` | A symbolic link that says how far the index and the journal have got | The store counts as lost, and is compared with the index |
-| `store.lacking` | Nothing. It exists until a lost store has been fetched again, and a start that finds it scrubs | After a crash, a read or a scrub finds what is still lacking |
-| `probe`, `orphans`, `orphans.edited` | A byte that tests the disk. Notes that the index and the journal were both damaged, or both behind | Made again when needed |
-
-- **An application that saves bad bytes.** One that [ends half a file as if on purpose](../docs/programs.md#limits), closes
-  a held file before it opens what it makes of it, or has bad memory looks like any other. `vouch log` and `vouch restore` are the remedy.
-- **Bad memory on the device,** in the program's buffer before its checksum is taken, in what a read returns after it was checked, or in the kernel's cache of the mount.
-  Nor is anything else in the client's memory covered: its code, or a file's name, size and attributes in the moments that they are out of the index.
-- **Damage before a file came in.** What is copied into the mount is taken as it is.
-- **Damage that keeps a page's CRC.** One, two or three flipped bits never do, and other damage does once in 2³² times.
-  In a draft it would be uploaded. In a saved file it would be read, until a scrub checks the block's hash.
-- **A real edit beneath the mount.** It looks like rot, so it goes to quarantine, where it can be restored.
-- **Unsent work that a backup overwrites.** `drafts/` holds the only copy of an edit in place for its first second, while it is held, and while it waits for a
-  block, and of the blocks that a later edit has changed. If it is replaced or deleted along with the index, those are lost. `vouch status` names them, from notes of their paths in a private directory in `/var/tmp`. Every save whose bytes are still in `store/` is sent or quarantined,
-  unless it was never synced and the client was killed within a second, or it cut a downloaded file to whole blocks or to the size of some small revision and was then replaced.
-- **A disk that lies about fsync.** The damage is found, but a save that was not yet uploaded can be lost.

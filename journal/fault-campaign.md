@@ -186,7 +186,7 @@ the process, and page sums were taken from it and not from the program's buffer.
 | Only at the next start | Leaves the upload of damage |
 | In place, before the slot is stored | The slot then waits behind a slow disk, unguarded |
 | Page sums taken at the write, and handed down to the store | One pass instead of three. But a stream need not start on a page, and a short last page's sum must change in one step with the length. Not built |
-| **In a private copy, while the slot before is being stored** | Chosen. Its cost was not timed apart; [the mount's figures](earlier-figures.md#in-the-mount) include it |
+| **In a private copy, while the slot before is being stored** | Chosen. Its cost was not timed apart; [the mount's figures](../docs/performance.md#in-the-mount) include it |
 
 ## The last pass
 
@@ -322,30 +322,3 @@ It has one sick device, and servers that never fail. The colleague races only in
 and no two programs write one file at once. Every process that ends a save is taken at its word. It does not use symbolic
 links, hard links or directory renames; the core's own random tests do, with weaker checks. A seed does not fix
 how goroutines interleave, and about one failure in three needed several tries to show again.
-
-## Finer cases
-
-[The manual](../docs/testing.md) gives the rules. These are the cases that they came to at `5bf5791d`.
-
-| Test | Command |
-|---|---|
-| A power cut after every disk operation of eight save patterns, saves piled up offline, a download, a repair, recovery and an index rebuild | `go test ./internal/sim/campaign -run PowerCut` |
-| A kill, a power cut, a failing disk and a full one after every disk operation of a stream; a kill or a cut in its recovery | The same |
-| A disk that fails at each call of a start, a recovery and a rebuild | `go test ./internal/device/files -stride 1` |
-| A seeded campaign of 30 kinds of fault, and each of them followed by a failing disk, a power cut or a lost index | `vouch-sim campaign` |
-| Bits that flip in the client's buffers, a draft's record, a queued op and a commit on its way | The same, or `--only flip` |
-| Programs that stay open and save in ten ways, themselves or through children, while a colleague races and the client crashes or loses its records | The same, or `--only editors` |
-| Programs that hold more files open than the client has descriptors | The same, or `--only files` |
-| Concurrent programs, links, databases and races on a disk that fills, fails, rots and loses power | `go test ./internal/device/files -run FailingDiskEnd` |
-| Repeated loss and rollback of the index, with a full disk, power cuts and files on demand | `go test ./internal/device/files -run LossesOfTheIndex` |
-| The index and `drafts/` restored from one backup, over unsent work of every kind | `go test ./internal/device/files -run RandomRestores` |
-| The campaign against a client that rescans by size and time | `vouch-sim campaign --rescanner` |
-| The campaign fails with each of 19 defences removed | `go test ./internal/sim/campaign -run Removing` |
-| Flipped bits, power cuts and a full disk on real ext4 and xfs, as root | `go test ./test/kernel` |
-| Restart time, idle memory and index rebuilds with 100,000 files | `go test ./test/kernel -run '^$' -bench 'Restart\|Rebuild' -benchtime 5x` |
-
-The campaign runs the real file-system core on a simulated disk against the real folder state machine, with no
-kernel and no network. Its checker knows only what applications wrote and read, what they were told, and what the
-servers hold. In the rounds with editors every edit leaves a mark in its file. A colleague's mark must end in a living file unless a program
-was entitled to destroy it, and a program that has read the current content, or never the file, must get no conflict copy. A seed fixes the files, calls and faults but not how the client's goroutines interleave, so a
-failure usually replays and sometimes takes a few tries.

@@ -73,23 +73,3 @@ checks in a row with nothing reachable now count. We could not reproduce the sta
 
 On separate machines the cut that had taken 12.5 s took 0.6 s. That run did not repeat the first release's slow disks (1.0 s for a
 metadata server capped at 20 operations a second, 0.4 s for a block server); the one-machine suite still has them.
-
-## Leaving a gateway, and detours, as built
-
-| The gateway | The device stops using it |
-|---|---|
-| closes the connection, fails one request for over a second, or has clogged a [slow link](../docs/protocol.md#on-a-slow-link) | At once |
-| is silent, though it has been pinged | After 1.8 to 2.4 s, or 3 s more during a burst. An idle device with [a witness](homes.md#a-devices-connections) finds a cut in its own path in 7 s |
-| has lost a shard or enough block servers to hide a block, or reaches them only at a crawl, while another gateway does better | When told, in growing waves. If over an eighth of the gateways share the trouble they wait 5 s, unless their zone is cut off |
-| is being drained, or is [no longer a home](homes.md#where-a-folder-lives) | When told |
-
-A device with another connection uses that, which takes no handshake. Otherwise it tries the gateways in random order, other zones first.
-It leaves a live connection only once another has accepted it, and then stays for at least 2 s. Each slow greeting doubles that, up to about two minutes, so a congested network is not flooded with handshakes.
-No gateway can yet be reserved for one office.
-
-### Reaching a metadata leader
-
-A gateway, block server or administrator that cannot reach a leader goes through another metadata server. That server
-passes on the bytes of an ordinary TLS connection, and only to a metadata server in the cluster map, so the leader still
-sees who is calling. The detour starts about 0.5 s after the cut, is logged as a warning, and ends once the direct path
-has answered for 3 s. A path that is no slower than the others is kept. A block server that has lost them all also tries a gateway and another block server in the same way.

@@ -141,7 +141,7 @@ We think that the rest is lost overlap: the seal used to run while the program w
 
 ### On a quiet machine
 
-`aaee897` against the whole of this work, three alternating runs on an idle machine. The figures were in `docs/performance.md` then. The benchmark's writer is in Go, which handles
+`aaee897` against the whole of this work, three alternating runs on an idle machine. The figures are in `docs/performance.md`. The benchmark's writer is in Go, which handles
 every signal, so each of its saves waits. A lone save gained 3 ms, which is the two looks at a sleeping program. The mixed p99 went from 36 to 165 ms; we take that to be
 the wait after a shorter file, and have not traced it. 64 MiB in 4 KiB writes by `dd` took 691 to 1,055 ms against 669 to 998, in nine runs each.
 

@@ -112,22 +112,3 @@ folder of 50 has a member on most machines.
   was wrong ten minutes later. Only the product can route around a slow machine.
 - That the second peak would meet the goal without the two slowest machines. Others took their place.
 - That runs could be chained with a timeout on each machine. One slow clean-up put the machines out of step and cost three runs.
-
-## Peak at `572a936`, of the fourth release
-
-`peak.toml` cut to 120 s: 120,000 devices, of which 3,000 are full, and 972,000 saves. Its whole five minutes need more than these block servers' 24 GB of disk.
-
-| | Goal | Result |
-|---|---|---|
-| Commits a second | 8,000 | 8,069 |
-| Save-to-last p50 | 45 ms | 56 ms |
-| **p99** | 250 ms | **933 ms** |
-| p99 for 3, 12, 50 and 500 members | 250 ms; 400 ms for 500 | 1,116, 581, 871, 944 ms |
-| Saves over 10 s | None | None; the slowest took 9.8 s |
-| Cores: gateways, block servers, metadata | 22 in all | 17.8, 8.0, 4.8 |
-| Bytes that gateways send, over those that devices receive | 1.45 | 1.35 |
-
-The p99 is 440 ms in folders with up to ten saves a second, and 2.1 s in those with over a hundred. Of the slowest 1%, 62% were to or from the full devices of one
-machine, which holds a member of the busiest folder. That folder takes 440 saves a second.
-
-`burst.toml`: twice the peak for 30 s. None over 10 s; p99 1 s. **Missed:** 14,955 commits a second, p99 43 s, and 7% of saves over 10 s. **Promise 4 broke** for 88,000 deliveries. Nothing was lost or poisoned

@@ -2,7 +2,7 @@
 
 **Problem.** Devices picked gateways at random, so on 24 gateways a save was relayed 5.4 times for 10.2 deliveries. Gateways sent 1.9 times what devices received,
 on machines whose links were the limit, and each gateway added made more work. [scale-out.md](scale-out.md) had rejected moving *devices*: memberships are random, so no
-placement of whole devices helps. Moving *folders*, each on a connection of its own, does. [The manual](../docs/protocol.md#homes) says what was built.
+placement of whole devices helps. Moving *folders*, each on a connection of its own, does. [docs/homes.md](../docs/homes.md) says what was built.
 
 All runs here were on one machine that other work kept at a load of 45 to 115, so only counts and bytes are evidence.
 
@@ -91,20 +91,6 @@ The median time of its echoes, against the other gateways', sees that at once. `
 
 The goal, a p99 that at most doubles, holds once the gateway has left, and is missed in a run so short that those seconds are over 1% of it.
 
-**And echoes missed one that is starved in spells.** With a tenth of a core, just under its need, a gateway took the p99 from about 80 ms to 290 and 380, and never left. Its median echo was under 20 ms in most seconds.
-
-| Signal | At the starved gateway, and at another |
-|---|---|
-| [Go's own wait for a processor](homes-run-queue.patch), ninth decile | 0.1 ms at both. The work waits in the sockets, before any goroutine is ready |
-| A proposal's time, ninth decile. **Kept** | 10 to 140 ms, and 3 to 15 |
-
-No three seconds in a row were bad enough, so lag beyond the allowance now adds up over rounds, and lag below it counts back.
-That first rested a healthy gateway in `real-packets.toml`, probably because a quiet gateway's one sample stood for five rounds, and slow start passed for lag. Now a spell counts once, and deliveries only past 100 ms.
-On a saturated machine it still rested three. In a model of four gateways with the same jitter, 80,000 rounds had 361 needless rests. Ignoring quiet gateways' spells made that 868. Comparing with the upper quartile, and not the median, made it 3, and is kept.
-
-**The goal is still missed.** On a quiet 32-core machine, where a tenth of a core is far too little, `slow-machine.toml` had a p99 of 1,050 ms against 73, and was normal after 7 s. `slow-meta.toml` had 1,818 ms, and was normal after 5 s. One run each.
-In 30 s, doubling allows under a second for noticing and leaving, which one pause of the collector would then set off too.
-
 **A connection that nobody watched.** One that was no longer wanted was kept until its calls ended. If its gateway had just been cut off, they ended after 30 s. `test/network` found it in one run of four.
 
 **A brake that forgot.** The device dropped its count of harm at every welcome, taking each for a change of access. A promotion brings one too, and so does a change of the map. A second reading found it: 300 deletions at one home, the main gateway stopped, and 300 at another all got through. A welcome now says whether the access is the same. A newly dialled main connection still forgets, since it may have missed a release.
@@ -117,41 +103,3 @@ Balancing by the count of devices, sending devices away in proportion to lag, re
 
 - Remember the homes across a restart. A start now takes 2.85 handshakes, of which 0.7 are thrown away.
 - Send a large file's fetches to all of a device's connections, so that 8 MiB to 13 members does not come from one link.
-
-## The rules as built, with their numbers
-
-### Where a folder lives
-
-| Folder | Homes |
-|---|---|
-| Any | One for every 13 members, by rendezvous hashing over the gateways. Members are dealt among them, and content is relayed between them |
-| One that would give a gateway over 60% of the mean gateway's work | More, up to one for every two members |
-| A busy one, on a gateway with 15% more than the mean work | An idler gateway |
-
-Work is the bytes of saves, up to 1 MiB each and 16 KiB more for the message, times their copies, averaged over 8 s. Below 32 MiB/s a gateway, only the first row applies.
-
-Each gateway reports its busiest folders once a second to the **planner**, which is the first gateway by address that answers. The reply is a table of the gateways that
-may be homes, and of the few folders that are not where hashing puts them. Nothing is stored. A new planner starts from the last table, or a restarted one from none, after 3 s.
-It logs each gateway that joins or leaves.
-
-| A gateway | Stops being a home |
-|---|---|
-| is being drained | At once |
-| has not reported for 15 s, or has been cut off from other servers for 10 s | Until that ends. Its devices [left long before](../docs/protocol.md#moving-to-another-gateway) |
-| has for some seconds been well over twice as late as three quarters of the gateways, with at most twice the usual work | For 5 minutes. At most an eighth do, rounded up, and none while the median is over 150 ms. Past 600 ms they all return |
-
-Silent ones [leave together](the-day.md#the-lost-zone) if at least half still report. Apart from that and draining, one gateway leaves in 10 s at most. Advice sends at most 600 devices a second to any gateway.
-
-### A device's connections
-
-A device first connects to any gateway, which names a home for each of its folders. It opens an **extra** connection to each of up to 8 homes, and follows, commits and fetches
-each folder there. If the first gateway is none of them and there are two others, an extra connection becomes the main one, and the first is closed. A folder of 100 members or more uses a connection that
-the device has anyway, if it can. At the studio's peak a device has about 2.1 connections.
-
-- **No home is waited for.** Until one is connected, and whenever it is in doubt, its folders use the main connection, from their cursors.
-  A home that failed is tried again after 3 to 6 s, and twice as late after each further failure, up to about two minutes.
-- **Every connection is checked alike,** for [permissions](../docs/protocol.md#permissions) and for the number of the last restore. An extra one is used only while its welcome grants the folder and has the main one's number.
-- **The [brake](../docs/brake.md) still adds up a device's folders.** The device repeats to each gateway what the others answered, and its large batches to different gateways take turns. It forgets those answers when its access changes, or when it dials a new main connection; a gateway then asks the shards.
-- **Gateways watch each other.** One beats only every 5 s to a device that has another connection, to another zone if there are three, and tells it to check if that other gateway stops answering.
-
-Only the main connection counts in `vouch_gateway_devices`. The others are `vouch_gateway_extra_connections`.

@@ -15,9 +15,3 @@ the connection's watchdog, the gateway's beat, and the looks for held files, dam
 
 A shell that waits in `read` with a file open behind it is still looked at every 10 ms. Backing off there would miss a step that fails without writing, and such a file is held today.
 Hearing forks only while the mount is busy was no option: the fork that matters comes before the first call.
-
-## One pulse
-
-The looks for held files, damage, uploads and garbage now share a tick. **It showed no gain:** 29.0 wake-ups a second against 29.5, in one run each of `vouch-sim bench idle` at a load of over 300.
-A trace has about three events a second left: the beat, the watchdog, that tick, and news of other programs' exits. Each costs five to ten wake-ups, many of them Go's monitor thread.
-Five a second therefore allows less than the beat alone, unless everything rides on that.

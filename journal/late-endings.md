@@ -74,12 +74,3 @@ Healthy work found three faults in the new rules:
 - `git gc` closes a lock, deletes the references that it has packed, and deletes the lock. Dropping that lock as a stump undid the other deletions.
 - A held file of `0\n` held every unrelated file of `0\n`. Under 16 bytes an equal save is only marked.
 - ImageMagick's saves of TIFF and WebP were marked as made from a held file. A file that is emptied and then opened again is held for that moment, and the second open counted as reading it.
-
-## The waits and the marks, as built
-
-`close` never waits, but a save with no fsync does while its program runs: until that sleeps for 2 ms or has worked for 250 ms. It waits a full 250 ms if the file shrank,
-or the program is hidden, got an error or ends on other threads, as Java does. No wait is longer than 2 s, and opening another file to write ends it.
-A file that its format proves whole waits only for that proof, and for 15 ms once its one program, which is none of those, has had a processor. That is a PSD, EXR, binary glTF or blend, or up to 32 MiB a lone JPEG or a still PNG with every row.
-
-A save is marked if its program fails within a minute after it has left, or if the file shrank and a producer's end is unknown or a step of its job failed. So is a small file that
-may be the marker of a job with a held save, until that syncs. Logs get no such marks. Nor does a file of those formats that has its end, unless the wait that it was spared would have held it.

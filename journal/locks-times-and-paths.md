@@ -100,15 +100,3 @@ The servers could refuse a rename that did fit. A directory's move is sent at on
 file they still saw the old height. Measuring now sends such departures first. Two devices can still pass the limit together, and one move is then undone.
 
 The other limits of the servers (name, link target, size, attributes) were already refused by the call. A path of 65,000 bytes syncs.
-
-## Where locks differ from the kernel's
-
-`flock` and `fcntl` locks hold on one device, and across revisions. [`vouch lock`](../docs/locks.md) holds across devices. Vouch keeps these locks, not the kernel, so:
-
-- Each call costs a round trip to the client. SQLite makes several for each transaction, so put many small reads in one.
-- `/proc/locks` and `lslocks` do not list them. `F_GETLK` names the holder's process, for an open file description's lock too.
-- Closing another read-only descriptor ends a process's `fcntl` locks only if it was opened after the file was first locked.
-- When the client stops, locks on some of a file's bytes end, and their descriptors fail. A lock on a whole file or a directory, as `flock PATH COMMAND` takes, holds until it is let go.
-
-If the guard is killed too, or the client crashes before Linux 6.9, nothing tells when a hidden program lets go. Its lock on a file then lasts until the process that opened it ends or asks again, even if that has closed it or handed it to a daemon.
-If the client may not trace a program, as under Yama, that one may wait where it would get EDEADLK, unless it has closed some file on the mount.

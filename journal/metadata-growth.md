@@ -75,30 +75,3 @@ leave the last level's filters unread, as before. That level has 6 bits for a ke
 | Filters in a mapped file of our own | One cache line for a lookup and no cliff, but a flipped bit would say "absent" unless each line had a checksum |
 
 A gateway asks for the heads of all its folders when a leader changes. One iterator over the sorted keys took 1,000 of them from 7.2 ms to 4.7.
-
-## The third release at three sizes
-
-`CGO_ENABLED=0 GOMAXPROCS=8 go run ./test/metabench data --length 30s` grows a server with 16 shards to each size, by
-real commits. Every revision has a block of its own, and every file three revisions. The sizes then take turns, three times: 8,000
-commits a second, spread evenly over all files; a kill and a restart; and the expiry of 100,000 revisions. It needs 23 GB and
-about 25 minutes. `--keep DIR` saves the growing next time.
-
-A commit makes 1.3 reads of tables at 1 million revisions, and 2.1 at 25 million, where the server holds 1.0 GiB.
-
-**The table is from the third release, which made 5.9 reads at 25 million and paused between rounds. It has not been measured again.** At 100 million the median is at least twice that at 1 million, and the p99 three to five times,
-or far more in the first round. A restart takes half as long again. The figures are from a 32-core AMD EPYC virtual machine that was
-otherwise idle, except during the last round at 100 million. The histories had been grown two hours before, so the first round probably read them from the disk.
-
-| Revisions | 1 million | 10 million | 100 million |
-|---|---|---|---|
-| Disk | 0.3 GB | 2.1 GB | 19.6 GB |
-| Commits a second, of 8,000 offered: the lowest | 7,996 | 7,996 | 7,770 |
-| Commit p50, ms | 11, 13, 12 | 13, 14, 13 | 831, 24, 27 |
-| Commit p99, ms | 19, 22, 20 | 23, 28, 23 | 4,977, 66, 99 |
-| CPU for each commit | 295 to 387 µs | 410 to 497 µs | 669 to 761 µs |
-| Resident memory | 770 to 774 MiB | 812 to 837 MiB | 849 to 886 MiB |
-| From `kill -9` until every shard commits | 1.7 to 2.5 s | 2.0 to 2.3 s | 2.7 to 3.3 s |
-| Expire and list 100,000 blocks | 1.4 to 1.5 s | 1.8 to 2.3 s | 2.5 to 5.1 s |
-| A collection with nothing due | 2 to 3 ms | 3 to 4 ms | 2 to 4 ms |
-
-[The journal](earlier-figures.md#costs) compares an earlier build's cost for a commit with etcd's.

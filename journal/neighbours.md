@@ -1,7 +1,5 @@
 # Neighbours and the office cache
 
-[Pieces as they arrive](pieces-as-they-arrive.md) has since replaced how a block spreads.
-
 ## The problem
 
 Each member fetched its own copy, so an office of 125 needed 125 times a file's time on its link. 32 MiB took 49 s at 1 Gbit/s.
@@ -97,16 +95,3 @@ Gateways also stop spacing out large blocks for sites in folders of 32 or more. 
 - Members that return together want eight blocks of a file at a time, and not 64, so 1 GiB takes 19.6 s.
 - Splices, parts and blocks of up to 256 KiB cross the link once for each member.
 - On a lossy path, one block at a time may upload more slowly than four connections did. That was not measured.
-
-## Turns, and what a giver spends, as built
-
-Blocks of over 256 KiB are shared. One member brings a new one in, and the others pass each 64 KiB on as it comes. What fails to come, and old files, are taken from six neighbours.
-
-Blocks of over 1 MiB take turns at the office's link, and keep its queue near 20 ms. A file's first block, and one that a program waits for, go first.
-
-| The person's | Is protected so |
-|---|---|
-| Saves | A device stops giving if that takes over a quarter of its own upload's time |
-| `vouch limit` | It caps the site's traffic and the servers' together. Under an upload limit, a device gives nothing while it uploads a large file |
-| Disk | A device gives only what it fetched for itself |
-| Memory | Up to 96 MiB of recent blocks for 5 s, and up to 64 unfinished blocks of each arriving file |

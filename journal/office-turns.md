@@ -1,7 +1,5 @@
 # Turns at an office's link
 
-[Pieces as they arrive](pieces-as-they-arrive.md) takes up what this left.
-
 ## The problem
 
 One round of `offices-many-files.toml --scale 0.04` took 82 to 90 s, where the links need 36. A trace of every fetch showed a loop. About twenty blocks shared an office's link, so each took 20 to 50 s.

@@ -96,33 +96,3 @@ an administrator has approved still raises the mass-change alarm, and discarding
 
 `fetch` to a frozen process neither fails nor ends, so the warning never showed. It now has a deadline. Replacing the page's HTML dropped focus,
 and any click whose button was down at the time. The refresh now patches the nodes in place, and waits while a button is down.
-
-## Finer cases
-
-[The manual](../docs/operations.md) gives the rules. These are the cases that they came to at `5bf5791d`.
-
-Being offline is not a problem, and an offline device reports its damage when it returns. A gateway asks each device that has had news how far behind it is, every 2 seconds, but
-at most 250 devices a second. So on a gateway with 5,000 busy devices, that figure can be 20 seconds old.
-"Last seen" can be up to 10 minutes early if the device's gateway stopped, and a minute late if the device vanished without closing its connection.
-
-Each shows the files and asks. A script gives `--version` with the ids from `held`, or `--yes` for whatever is held by then. `accept` exits 0 only once the servers have the files.
-If the device is away, or takes over 30 seconds, the command exits 1 and the order stands. An order is audited and cannot be changed, but
-a file that has been written to since stays held. A device names 200 files at a time, and the rest as those are dealt with. Clearing a device that has gone, or adding its name anew, puts the first 50 names in the audit log.
-What is held while a device is offline is not known. A client of the fifth release shows as unknown, which is `null` in `--json`.
-
-The first page refreshes itself, and says that it is out of date if the console does not answer within 4 seconds. From there you can see a
-device's alarms and incidents, a folder's members and a file's history, revoke a device, and [rewind](../docs/using.md#rewinding) a folder after a preview.
-History takes a path, pasted from a mount or from `vouch status` too, or any part of a path that a file has or once had. A rewind to the time that it shows for a revision keeps that revision.
-Reloading a page or sending a form twice repeats nothing.
-
-The save-to-last plot is the 99th percentile of the last 30 seconds, from a sample of up to 50 saves a second,
-of all sizes. Devices time it: from when the author queued the save until the last connected member could read it.
-A member that takes over a minute counts as a minute. Saves made offline are left out. The error between
-gateways' clocks is included. With no console running, nothing is timed.
-
-| It hands over when | It leads again |
-|---|---|
-| Two peers find that it takes eight times as long as a majority to store their commits, and over 25 ms, for a second | After 30 s, then 4 minutes, then 10, if it keeps up by then. Sooner if its peers are idle, overloaded or gone |
-| One read or write of its disk takes half a second | 5 s after that ends |
-
-`go run ./test/metabench faults` measures commits beside a dead, silent, slow or capped server.

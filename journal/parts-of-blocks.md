@@ -44,17 +44,7 @@ Repeated runs found an older waste too: a reader that found a block absent just 
 120 frames of 256 KiB, 60 ms away, came at 169 and 174 a second, against 15 before and 130 for `vouch pin`. The window grows as 2, 8, 18, 32, 50 and 64 names.
 Listing the directory to find the next name would cost its size. Names are counted instead, so a gap is simply not found. A program that reads only headers starts nothing.
 
-## What is fetched, as built
+## Left
 
-| A program reads | The device fetches |
-|---|---|
-| Here and there in a file of over 1 MiB | Those bytes, rounded to 16 KiB. They are not stored, so offline only the kernel's cache has them |
-| Up to 6 MiB in a row | Up to 1 MiB more. From a file's start, its first block, or all its blocks if it has up to four |
-| More than that in a row | Whole blocks, and as many ahead as it has read, up to four. If it is fast, a quarter of a second's worth, up to 16 |
-| Parts of one block that add up to its size, each counting at least 64 KiB | That block |
-| Most of `shot.1001.exr`, and then opens `shot.1002.exr` | The next files: up to 64, and 128 MiB, a quarter of the budget or half the disk's spare room. Steps of up to four, either way, count too |
-
-The kernel reads ahead too, by up to 4 MiB if the client runs as root.
-
-A part comes with a proof of at most 448 bytes, from the tree of BLAKE3. A block server keeps the trees of the last 32 GiB that it stored or read in part, in 64 MiB of memory.
-The first part of any other block costs it a whole read, about 5 ms from its page cache, and so does each part of one that is stored compressed.
+- The 301 appends to a log still store 1.8 GiB. [The design](block-server-cost.md#small-changes-to-large-blocks-a-design-not-built) changes what a revision retains, which collection, backups, `fsck`, purges and quotas all read.
+  A splice is the patch that it needs, and a gateway can now join one, so older devices would not have to learn it.

@@ -40,8 +40,6 @@ Naming only the group, for gateways to match, was rejected: a device whose read 
 
 The goal is a p99 that at most doubles. The third row misses it, and the fourth shows that this machine cannot tell: it needs a quiet one. A gateway with 7,500 devices used half a core meanwhile, and the three metadata servers 4 to 7 s for each change, in either studio.
 
-On a quiet machine [it is still missed](../docs/performance.md), in three changes of six. Each cost the metadata servers about 9 s of processor time.
-
 A loss is in force as soon as the watch returns, in both. The price of spreading is that someone who keeps the folder by another grant waits up to 3 s in that folder.
 Gains were withheld too at first, for no reason.
 

@@ -125,27 +125,3 @@ The core's rig and the campaign now put commits through the gateway's real code 
 | Two fleets of six devices at 400 saves a second and 40 ms, with servers of each role killed, paused or cut off, collection, power cuts and a stale index | Over nine tenths of 24,000 | None |
 
 The campaign's applications mostly wait for each save, so the fleets are the better evidence. `TestARollingUpgradeFailsNoSave` passed from `aaee897`, in both orders.
-
-## The rules of saving as built, with their numbers
-
-Under a [quota](../docs/room.md#quotas), the gateway has the folder's shard admit blocks before it stores them ahead of a commit. The device then always asks first.
-Without one, up to eight of a folder's large saves upload ahead of their turn. A commit that names a block which the servers lack is answered with its hash, and its other blocks need not be sent again.
-
-An inline block of 64 KiB or more goes to the members *ahead* of its update, while it is being stored and proposed, unless the folder is busy. A device keeps up to four for each folder in memory, for 10 s,
-and shows nothing of them until an update names them. Where the gateway's link is the limit, the author's acknowledgment comes that much later.
-
-A request has 30 s, and 2 ms more for each block that it names, and none loses what an earlier one did. A device asks about 256 blocks at a time.
-Servers read and hash a block that they already have before a save relies on it. While a folder uploads, its device keeps renewing the `grace` of its uncommitted blocks.
-The commit only looks them up and stamps them, and any that were lost are sent again.
-
-A device sends a folder's next commit without waiting for the last. Those that are out together form a numbered *series*. The gateway stores them side by side, and proposes each only
-together with the one before it, or once the shard has taken that one. If it has not itself seen that happen, it refuses the rest of the series. The device then sends again from its oldest unanswered op,
-and ops that were applied get their first outcome. So the order holds across gateways, leaders and retries.
-
-| A folder has out | When |
-|---|---|
-| Up to 64 commits of about 256 KiB, and 2 to 8 MiB by its pace | Its last answer said that the gateway keeps order |
-| One commit, cut at about 256 KiB | It is [busy](../docs/protocol.md#when-updates-lag) |
-| One commit, of up to 2 MiB | Before its first answer, with an earlier gateway, after a commit that took over a second, and after a deferral |
-
-In `vouch_gateway_step_seconds`, `shard` is one proposal, and `behind_earlier` is such a commit's time from stored to answered.

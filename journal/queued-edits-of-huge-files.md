@@ -1,23 +1,15 @@
-# Queued edits of a huge file
+# Queued edits of a huge file: designs, none built
 
-Each queued edit of a 32 GiB file took about 1.2 MiB, however little it changed, and new saves failed once the queue had a third of the machine's memory.
-Its 256 KiB of hashes were held by the op, by the op's row in the index, and by the content store's version, as its own and as its base's.
+Each queued edit of a 32 GiB file takes about 1.2 MiB, however little it changed. Its 256 KiB of hashes are held by the op, by the op's row in the index,
+which is all in memory, and by the content store's version, as its own and as its base's. `TestQueuedEditsOfAHugeFileTakeLittleMemory` shows it.
 
-| Option | Result |
+| Option | Flaw |
 |---|---|
-| Merge queued edits | Not built. A save that was fsynced and closed would be in no revision |
-| Share the four lists | Not built. At best a half, and one flipped bit would hit both the op and the copy that mends it |
-| Turn a middle edit into a small file of its changed blocks | Not built. A reader that was missed would put that file in a conflict copy, in silence |
-| A reference and its differences, in both stored formats | The earlier plan. Two migrations, and damage to one frame would cost more than its own draft |
-| **Keep equal pieces once, in memory only** | Chosen. With 40 edits the whole client holds 2.0 MiB, and 1.6 after a restart. With only the ops left unshared it held 12.4 |
+| Merge queued edits | A save that was fsynced and closed would be in no revision |
+| Share the four lists | At best a half, and still by the file's size. One flipped bit would then hit the op and the copy that mends it |
+| Intern the lists in pieces of 4 KiB, in memory only | No format changes. But a start reads the index and the journal of drafts whole, so the limit that keeps the client from being killed at each start could not be lifted |
+| Turn a middle edit into a small file of its changed blocks, and expand it as it leaves | The store needs no change. But about 45 places read an op's content, and one that was missed would put the small file in a conflict copy or in quarantine, in silence |
+| **A list of hashes that is a reference and its differences, in both formats** | The one to build |
 
-**A wrong guess** had ruled that out: that a start must hold both files whole. The index was always read a frame at a time, and the journal now is too.
-
-- Ops and versions *fold* their hashes into sheets of 4 KiB. Each has its own pool, so that a flipped bit stays in one. Every list of two or more blocks is folded, so that ordinary tests find a reader that forgets it.
-- The index knows nothing of hashes. It cuts any long page where its bytes say, since the list starts at a different offset in each row.
-- A version's manifest is unfolded on demand and held weakly: the file's entry keeps the newest alive, and nothing keeps the rest.
-- Applying an edit looked at every block of every queued version. It now compares sheets first.
-
-## Left
-
-The index and the journal still write each edit's whole list to the disk: about 1 MiB at 32 GiB, beside the 4 MiB that is kept for each edited block.
+That last needs a type for the list, whose only way in is by block, so that the compiler finds every reader. The reference must not be another draft's frame,
+since damage to one frame costs only its own draft today. It would be a file of its own beside the body, which the index can make again.

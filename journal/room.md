@@ -83,20 +83,3 @@ a deletion frees nothing until an administrator drops the history, and that pers
 The first race is still there, and can hold a save that would fit until the others' uploads are forgotten.
 
 Deleting a file whose save waits does not cancel that save, which was promised to be uploaded. `vouch discard` does, and keeps the bytes.
-
-## Finer cases
-
-[The manual](../docs/room.md) gives the rules. These are the cases that they came to at `5bf5791d`.
-
-| Work | Needs | Without that room |
-|---|---|---|
-| Downloading a new file | Its size, less its holes | It is [on demand](../docs/using.md#files-on-demand) until it fits |
-| Downloading a revision | Its changed blocks, or all of it if they are more than half | Reads fetch it, the last whole revision stays, and `vouch status` names it |
-| Putting an edit into its file | Its changed pages again | They are moved in 4 MiB at a time, each with an fsync |
-| The same, if another name or a reader needs the old bytes | A copy of the file, or of the changed blocks | The save is sent and read as usual. `STATE/files` lags, and `vouch status` says so |
-| Setting a draft aside | A copy of the file | Its pages are moved to quarantine. Of an edit to a large file that keeps only the changes, which cannot be restored in the file's place |
-| Keeping a revision that a restore lost | A copy of the file | The file itself goes to quarantine |
-
-Within the reserve, a download still goes ahead if it takes at most half of what is free and keeps at most a sixty-fourth. Files of up to 256 KiB do not ask.
-A file that is being read on demand may borrow 48 MiB of it, or half.
-Deleting or evicting a file that has been sent needs no room, and neither does `vouch discard`: `STATE/quarantine.spare` holds 64 KiB for the item's description.

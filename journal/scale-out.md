@@ -96,20 +96,3 @@ needs the content once, from somewhere. They travel compressed already. We model
 So only steering by traffic pays, and it would save about a fifth of the bytes. We left it out. It would pull against the moves
 that relieve a lagging gateway, and where a device's gateway is near it, a move turns one relay into a long-distance delivery for each member.
 Relays are bounded by the deliveries that they feed, so they flatten as gateways are added.
-
-## The three runs in full
-
-This plays `workloads/scale-out.toml`, 8 KiB saves in folders of three, on **one machine**: an otherwise idle 32-core AMD EPYC virtual machine. 1× is 3 metadata
-servers, 3 block servers and 2 gateways. Each is held to half a core by a cgroup, and keeps its data in memory. The devices have
-other cores and no delay to their gateways, and began 99% of their saves within 3 ms. The rate rises every 6 s, to 3,600 a second for each 1×; gateways are the limit.
-
-| Servers | Best step in each of three runs, commits/s | Median, against 1× |
-|---|---|---|
-| 1× | 2,356; 3,052; 3,483 | |
-| 2× | 3,553; 5,364; 4,836 | 1.6 |
-| 4× | 6,972; 7,338; 8,497 | 2.4 |
-| Control: four separate 1× clusters at once, summed | 10,231; 9,982; 12,270 | 3.4 |
-
-The control shares nothing but the machine, so it shows what the machine alone costs. Against one of its clusters, 4× carried 2.7, 2.9 and 2.8
-times as much, which **still misses the goal**. In the last two runs 1× was still rising at its last step, so its capacity may be higher. Offered about twice
-its capacity, 4× fell to between 5,608 and 6,126.

@@ -69,8 +69,3 @@ We worked on the first 500 seeds of each. The last row had another cause than we
 ## Left
 
 - A member who connects before an author keeps a needless copy in quarantine. Dropping it when the content returns is wrong: a second restore can make it the only one.
-
-## Limits as built
-
-- A device keeps each file's last 32 ops. A file passes through `moving-ID` in place of a former name that another has now.
-- Authors send independently. If one deleted a directory and another reused its name, or one emptied it and another deleted it, a conflict name or an empty directory may be left. A file that a colleague made or changed before another deleted it can show until the second has connected, as its empty directory may afterwards.

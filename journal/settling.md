@@ -134,20 +134,3 @@ Against `29b33fe` at a load of 20 to 30, one run each. The later figures include
 
 The quiet office's goal of 120 ms is missed. Its files of up to 64 KiB have a p99 of 120 ms, and those of up to 1 MiB have 497.
 A deletion's floor is the round trip and the 20 ms, which is 7 ms below its median.
-
-## The waits, as built
-
-| Change | Is sent |
-|---|---|
-| A save | When its last writer closes it |
-| A new directory, a directory's move, a change of attributes | At once |
-| A change of attributes, if the file has over 1 KiB of extended ones | After 400 ms, with any that follow it |
-| A new file whose name looks temporary, such as `x.tmp`, `x.lock`, `x.a8Kq2z` or `.x`, or that `mkstemp` made | After 200 ms, unless it has been renamed by then |
-| A new file of a program that has read an ignored one, which it may be about to replace | After 20 ms at a prompt, or up to 2 s while its job goes on |
-| An ignored file that is moved away from the `.vouchignore` beside it or a subdirectory's above it, which may be moved next | Likewise |
-| A new file of `tar`, `unzip`, `7z`, `cp`, `mv`, `rsync`, `scp`, `git` and the like, whose rules may follow | When that program ends, or after 8 s |
-| A new empty file, as a render farm's placeholder is, whose program goes on and is no shell or copier | After 5 ms |
-| A deletion, a file's move, any other empty file | After 20 to 400 ms, or up to 5 s for a backup, unless a new file has taken the name by then |
-
-That last wait ends early once the change's *job* is over: its program has ended, and so have those that started it, or they wait at a prompt.
-A backup's name has the file's stem, and looks temporary or has a word such as `old` or `bak`.

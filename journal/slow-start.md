@@ -67,8 +67,3 @@ At the real 20 ms, with a last round of 256 KiB and at a load of 60, the p50 was
   An acknowledgment of one short packet does not count, as it may have been delayed. So a small question sent ahead of the padding, or the device's small answer ahead of its own, set it off. It showed as
   rounds that were late only on connections over 10 s old: 1,564 of 4,357 second rounds, and 358 of 4,532 once each end's padding led. A save that closely follows a small frame can still meet it.
 - The limits for lateness first came from the table above. At 20 ms a first round takes two round trips, not 1.2, and 40% were judged late.
-
-## The rule as built
-
-TCP starts with ten packets in flight, so a save of 512 KiB would wait five more round trips each way. On Linux, where a device is at least 5 ms away and packets are under 16 KiB,
-both ends ask for BBR and exchange 464 KiB of padding each way, once for each connection. That leaves little more than one round trip. An end that [cannot have BBR](../docs/deploy.md#tcp-settings) sends none.

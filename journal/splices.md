@@ -33,23 +33,8 @@ The last shift is tried first. After three misses only every sixteenth block is 
 - **A colleague's move deletes the original as soon as its copy is committed.** The receiver keeps the original open from the moment that it hears of the copy.
 - **A wrong guess:** that an optional interface was the least invasive way to offer splices to the sender. Two wrappers hid it, and every save went whole with all tests green. The tests now count bytes on real mounts.
 
-## Without the origin
-
-| Case | Rejected | Chosen |
-|---|---|---|
-| A member gets an edited copy under a new name | Guessing by size. Frames are all of about one size, and each miss has a gateway read three blocks | The op names the file that its splices came from, and the revision keeps that hint |
-| The replaced save is gone, by a restart or for room | Keeping it through restarts, which is new stored state and no help on a small disk | The old hashes are enough: the new file is hashed at the shift that one edit would cause, in a search by halves. One block goes whole |
-
 ## Left
 
-- A revision of the same size whose parts were reordered comes down whole, and so does an edited copy in another folder.
+- An edited copy under a new name comes down whole, and so does a revision of the same size whose parts were reordered.
+- A save that is sent after a restart has lost its origin.
 - A splice makes a gateway read up to eight blocks. Devices share 32 turns for that, in eight lines; it was not measured at peak.
-
-## Where the bytes are looked for, as built
-
-| A device that | Looks for the bytes in |
-|---|---|
-| Saves a file of over 1 MiB | The save that it replaced, the file that a temporary name such as rsync's stands for, and the last three large files opened here |
-| Receives a revision of another size | Its own earlier revision of that file, or the file of that folder that its author made it from |
-
-A replaced save keeps its room on the disk until its successor has been sent, if that room can be spared. Without it, as after a restart, only the blocks after the last edit are found.

@@ -62,14 +62,3 @@ So the mark is spared only for a redirection, in the same shell, within 10 s. `c
 dash redirects in the parent, so under a dash that no terminal started, the output looks like the script's own, and the mark stays.
 
 Wrong guess: that the mover is always a child of the shell. Bash becomes its last command. The first repair of that crashed the client when a writer named no copy.
-
-## The rule in full, as built
-
-- **A file** is known by its path and by its identity. A program that found no file at a path has known that path.
-- **Reading** is an open that can read. A stale program must read to the end or past 128 KiB, and not for a backup.
-- **A program that has not known the file** works for its nearest ancestor that has, up to its terminal, or else for the device's last reader. A child whose output is taken in, as by `$(cat f)`, reads for its parent.
-  Version control keeps what it replaces, so it works for no last reader and is not marked.
-- **The last reader** is the last that copied, piped or redirected the file, or the maker of an older copy that the program names or has as its input. A file's last 8 copies are remembered. Showing it on a terminal outdates them all.
-
-Any other save over a colleague's content stands, and is marked unless its program read that content, had it piped by its own job, or takes in what a program that read it has just written:
-a file of the folder, or within 10 s a redirection of the same shell, as in `jq . f >/tmp/t; mv /tmp/t f`.

@@ -60,17 +60,3 @@ Gateways sent their devices away by counts of lost servers. `gateway/leaving` no
 
 The last set the slowest save: 6.7 s before, at 3% of the peak, and 3.4 s after, at 2%. That is one run each, of `zone-loss.toml`'s partition cut to 8 s, on a shared machine.
 We had guessed the first, but the simulator's partition also cuts devices off, so no advice reaches them. A device needs 1.8 to 2.4 s to call a gateway silent.
-
-## Which save was the slowest
-
-A report gave a wiped zone 4.7 s. At a tenth of the peak on a quiet 32-core machine, with the silence cut to 5 s, the wipe's slowest saves took 1.0 and 0.9 s. The silence's took 3.1 and 4.6 s, counting files of 8 MiB, which give way to small ones.
-
-| Delay | Rule now |
-|---|---|
-| A device that left a silent gateway tried the others at random, and lost half a second on one in the same zone | A welcome names each gateway's zone, and that zone comes last. The second of those runs had this |
-| A frame that was still on its way ended a witness's doubt, and the device waited out its slow beat | Only a pong ends it. This was found by reading |
-
-**A wrong fix.** At first the doubt lasted until the next beat. But pongs put off a gateway's beats, so one false report had a device ping for ever. A count of frames showed how common such reports are on a busy machine.
-
-With both, on eight shared cores at 2% of the peak, the slowest saves took 0.2 s in a slowed zone, 2.9 s in a silent one and 1.8 s in a wiped one. At 3% those cores were full before any fault, and the load generator was 2 s late:
-saves then took up to 32 s, and 21 deliveries broke promise 4. Nothing was lost. One run each.

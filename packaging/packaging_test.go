@@ -70,11 +70,10 @@ func TestDebianPackage(t *testing.T) {
 	for _, name := range []string{"CHANGELOG.md", "changelog.gz", "docs/../packaging/alerts.yml"} {
 		require.FileExists(t, root+"/usr/share/doc/vouch/"+name)
 	}
-	require.FileExists(t, root+"/usr/lib/vouch/samba/vouch.so")
 
 	units, err := filepath.Glob(root + "/usr/lib/systemd/*/*.service")
 	require.NoError(t, err)
-	require.Len(t, units, 7)
+	require.Len(t, units, 6)
 	for _, unit := range units {
 		// Asking for help checks the unit's command and flags without running it.
 		command := strings.Fields(run(t, root, "sed", "-n", "s|^ExecStart=|"+root+"|p", unit))

@@ -20,7 +20,6 @@ var commands = []func() *cobra.Command{
 	hostCommand,
 	loadCommand,
 	machineCommand,
-	plotCommand,
 	prepareCommand,
 	runCommand,
 	serverCommand,

@@ -232,13 +232,7 @@ func (r *reader) blocksSince(g, earlier Group) iter.Seq[wire.BlockKey] {
 	lower, upper := folder.BlockKeys()
 	lenient := &reader{store: r.store}
 	only := func(r, others *reader, g, other Group) iter.Seq[pages.Entry] {
-		return func(yield func(pages.Entry) bool) {
-			for e := range r.entries(pages.Without(pages.Covering(r.refs(g), lower, upper), pages.Covering(others.refs(other), lower, upper)), lower, upper) {
-				if folder.IsStored(e.Key, e.Value) && !yield(e) {
-					return
-				}
-			}
-		}
+		return r.entries(pages.Without(pages.Covering(r.refs(g), lower, upper), pages.Covering(others.refs(other), lower, upper)), lower, upper)
 	}
 	compare := func(a, b pages.Entry) int { return bytes.Compare(a.Key, b.Key) }
 	return func(yield func(wire.BlockKey) bool) {

@@ -141,11 +141,8 @@ func isText(sample []byte) bool {
 		case r < ' ' && (r < '\t' || r > '\r') && r != '\x1b':
 			controls++
 		}
-		if controls*64 > len(sample) || invalid*3 > len(sample) {
-			return false
-		}
 	}
-	return true
+	return controls*64 <= len(sample) && invalid*3 <= len(sample)
 }
 
 // isSignal tells pixels and other measurements from text, when they happen to lie in its range:

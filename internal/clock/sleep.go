@@ -2,7 +2,6 @@ package clock
 
 import (
 	"context"
-	"math/rand/v2"
 	"time"
 )
 
@@ -17,12 +16,4 @@ func Sleep(ctx context.Context, d time.Duration) bool {
 	case <-ctx.Done():
 		return false
 	}
-}
-
-// phase keeps processes out of step with each other.
-var phase = rand.N(time.Hour)
-
-// SleepInStep is Sleep for at most period. All who give the same one wake together, so that what they send shares packets.
-func SleepInStep(ctx context.Context, period time.Duration) bool {
-	return Sleep(ctx, period-(time.Duration(time.Now().UnixNano())+phase)%period)
 }

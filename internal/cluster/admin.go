@@ -87,7 +87,7 @@ func OpenAdmin(dir string) (*Admin, error) {
 func newAdmin(dir string, credentials *identity.Credentials, seeds []string) *Admin {
 	a := &Admin{Dialer: rpc.Dialer{Credentials: credentials}, Dir: dir, Warn: func(line string) { slog.Warn(line) }}
 	a.Meta = metaclient.New(metaclient.Config{Seeds: seeds, Dialer: a.Dialer})
-	a.Blocks = blockclient.New(blockclient.Config{Dialer: a.Dialer, Map: a.Meta.Map, Joins: a.Meta.Joins})
+	a.Blocks = blockclient.New(blockclient.Config{Dialer: a.Dialer, Map: a.Meta.Map})
 	a.Survey = survey.New(a.Meta, a.Dialer)
 	return a
 }

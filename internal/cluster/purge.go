@@ -153,14 +153,8 @@ func (a *Admin) findRemains(ctx context.Context, p *Purge) error {
 		if err != nil {
 			return err
 		}
-		joins, err := a.Meta.Joins(ctx, p.folder.Id, hashes)
-		if err != nil {
-			return err
-		}
 		for _, key := range free {
-			if wire.FindJoin(joins, key.Hash) == nil {
-				delete(p.blocks, key.Hash)
-			}
+			delete(p.blocks, key.Hash)
 		}
 	}
 	if len(p.blocks) > 0 {

@@ -67,13 +67,9 @@ func (a *Admin) recommit(ctx context.Context, folder uint64, ops []*wire.Op, giv
 		if err != nil {
 			return nil, err
 		}
-		stored, joined, err := a.storedAs(ctx, folder, hashes)
-		if err != nil {
-			return nil, err
-		}
-		unsure := stored
+		unsure := hashes
 		if read { // Reading them all again could take until the next collection, and so for ever.
-			if unsure, err = a.Blocks.Present(ctx, folder, epoch, stored); err != nil {
+			if unsure, err = a.Blocks.Present(ctx, folder, epoch, hashes); err != nil {
 				return nil, err
 			}
 		}
@@ -82,22 +78,9 @@ func (a *Admin) recommit(ctx context.Context, folder uint64, ops []*wire.Op, giv
 		} else if len(missing) > 0 {
 			return nil, fmt.Errorf("%d blocks of the old revisions are no longer on the servers", len(missing))
 		}
-		reply, err := a.Meta.Commit(ctx, &wire.ShardCommit{
-			Folder: folder, Device: a.Dialer.Credentials.Peer().Name + wire.AdministratorSuffix, Ops: ops, Epoch: epoch, Unstamped: wire.JoinHashes(joined), SentNs: time.Now().UnixNano(),
-		})
+		reply, err := a.Meta.Commit(ctx, &wire.ShardCommit{Folder: folder, Device: a.Dialer.Credentials.Peer().Name + wire.AdministratorSuffix, Ops: ops, Epoch: epoch, SentNs: time.Now().UnixNano()})
 		if !reply.GetReconfirm() {
 			return reply.GetOutcomes(), err
 		}
 	}
-}
-
-// storedAs returns what the block servers keep of some blocks, and those that they keep only as segments.
-func (a *Admin) storedAs(ctx context.Context, folder uint64, hashes []wire.Hash) (stored, joined []wire.Hash, _ error) {
-	joins, err := a.Meta.Joins(ctx, folder, hashes)
-	for _, hash := range hashes {
-		if stored = append(stored, wire.StoredAs(joins, hash)...); wire.FindJoin(joins, hash) != nil {
-			joined = append(joined, hash)
-		}
-	}
-	return stored, joined, err
 }

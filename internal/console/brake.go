@@ -7,9 +7,7 @@ import (
 	"strconv"
 
 	"vouch/internal/brake"
-	"vouch/internal/health"
 	"vouch/internal/rpc"
-	"vouch/internal/wire"
 )
 
 // decide acts only on the stop that the form showed, since one that is sent again could meet a later one.
@@ -21,7 +19,7 @@ func (c *console) decide(ctx context.Context, r *http.Request) (next string, _ e
 	case r.FormValue("stop") != strconv.FormatInt(stops[0].LastNs, 10):
 		err = rpc.Errorf(rpc.Invalid, "Nothing was changed: that stop is over, and the device has been stopped again since.")
 	case r.FormValue("decision") == "approve":
-		return devicePage(name) + "&approved", c.admin.Approve(ctx, stops[0])
+		err = c.admin.Approve(ctx, stops[0])
 	case r.FormValue("decision") == "discard":
 		if _, err = c.admin.Discard(ctx, stops[0]); brake.Through(stops[0]) > 0 {
 			return "/rewind?" + url.Values{"folder": {stops[0].FolderName}, "to": {justBefore(stops[0].BeganNs)}, "device": {name}}.Encode(), err
@@ -35,22 +33,4 @@ func (c *console) decide(ctx context.Context, r *http.Request) (next string, _ e
 func (c *console) freeze(ctx context.Context, r *http.Request) (next string, _ error) {
 	name := r.FormValue("name")
 	return devicePage(name), c.admin.Freeze(ctx, []string{name}, r.FormValue("thaw") == "")
-}
-
-// waiting is what an approval would send.
-type waiting struct {
-	Counts string
-	Paths  [][]byte
-}
-
-// braked covers the stops that can be decided, by folder.
-func (c *console) braked(ctx context.Context, stops []*wire.Brake) map[uint64]waiting {
-	all := map[uint64]waiting{}
-	for _, stop := range stops {
-		if brake.Stopped(stop) {
-			files := c.admin.Survey.Braked(ctx, stop)
-			all[stop.Folder] = waiting{health.DescribeBraked(files), files.GetPaths()}
-		}
-	}
-	return all
 }

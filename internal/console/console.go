@@ -3,22 +3,26 @@
 package console
 
 import (
+	"bytes"
 	"context"
 	"crypto/rand"
 	"embed"
 	"html/template"
+	"log/slog"
 	"net"
 	"net/http"
 	"sync"
 	"time"
 
+	"github.com/dustin/go-humanize"
 	"github.com/hashicorp/golang-lru/v2/expirable"
 
 	"vouch/internal/access"
+	"vouch/internal/cli/cliutil"
 	"vouch/internal/cluster"
 	"vouch/internal/health"
-	"vouch/internal/pagekit"
 	"vouch/internal/quiet/quiethttp"
+	"vouch/internal/rpc"
 )
 
 //go:embed pages static
@@ -31,16 +35,26 @@ const (
 	outageTimeout = 2 * time.Second
 )
 
-var render = pagekit.Renderer(assets, template.FuncMap{
-	"seconds":  func(ms int64) time.Duration { return (time.Duration(ms) * time.Millisecond).Round(time.Second) },
-	"before":   justBefore,
-	"moment":   moment,
-	"saved":    savedAt,
-	"standing": health.Standing,
-	"held":     health.DescribeHeld,
-	"who":      access.Who,
-	"party":    access.ParseWho,
-	"random":   rand.Text,
+// pages are parsed at first use, since every command links them.
+var pages = sync.OnceValue(func() *template.Template {
+	return template.Must(template.New("").Funcs(template.FuncMap{
+		"name":     func(name []byte) string { return cliutil.Text(string(name)) },
+		"text":     cliutil.Text,
+		"date":     func(ns int64) string { return time.Unix(0, ns).UTC().Format("2006-01-02 15:04:05") },
+		"ago":      func(ns int64) string { return humanize.Time(time.Unix(0, ns)) },
+		"size":     humanize.IBytes,
+		"count":    func(n uint64) string { return humanize.Comma(int64(n)) },
+		"seconds":  func(ms int64) time.Duration { return (time.Duration(ms) * time.Millisecond).Round(time.Second) },
+		"before":   justBefore,
+		"moment":   moment,
+		"saved":    savedAt,
+		"standing": health.Standing,
+		"held":     health.DescribeHeld,
+		"who":      access.Who,
+		"party":    access.ParseWho,
+		"random":   rand.Text,
+		"raw":      func(b []byte) string { return string(b) },
+	}).ParseFS(assets, "pages/*.html"))
 })
 
 type console struct {
@@ -87,7 +101,6 @@ func (c *console) routes() http.Handler {
 
 	public := http.NewServeMux()
 	public.Handle("GET /static/", http.FileServerFS(assets))
-	pagekit.Route(public)
 	c.door.route(public)
 	public.Handle("/", c.door.guard(c.brieflyInOutage(private)))
 	return http.NewCrossOriginProtection().Handler(http.MaxBytesHandler(public, 64<<10))
@@ -132,5 +145,28 @@ func action(act func(context.Context, *http.Request) (next string, _ error)) htt
 }
 
 func renderError(w http.ResponseWriter, err error) {
-	render(w, pagekit.Status(err), "error", health.Cause(err))
+	status := http.StatusServiceUnavailable
+	switch rpc.CodeOf(err) {
+	case rpc.NotFound:
+		status = http.StatusNotFound
+	case rpc.Exists:
+		status = http.StatusConflict
+	case rpc.Invalid:
+		status = http.StatusBadRequest
+	}
+	render(w, status, "error", health.Cause(err))
+}
+
+func render(w http.ResponseWriter, status int, name string, data any) {
+	var body bytes.Buffer
+	if err := pages().ExecuteTemplate(&body, name, data); err != nil {
+		slog.Error("cannot render a page", "page", name, "error", err)
+		http.Error(w, "the page could not be rendered", http.StatusInternalServerError)
+		return
+	}
+	w.Header().Set("Content-Type", "text/html; charset=utf-8")
+	w.Header().Set("Content-Security-Policy", "default-src 'self'; frame-ancestors 'none'; form-action 'self'")
+	w.Header().Set("Cache-Control", "no-store")
+	w.WriteHeader(status)
+	_, _ = body.WriteTo(w) // A browser that has left needs no answer.
 }

@@ -20,8 +20,7 @@ import (
 const searchTime = 5 * time.Second
 
 var deviceFilters = map[string]func(health.Device) bool{
-	"offline":  func(d health.Device) bool { return !d.Login && d.State == "enrolled" && d.Connection != "online" },
-	"logins":   func(d health.Device) bool { return d.Login },
+	"offline":  func(d health.Device) bool { return d.State == "enrolled" && d.Connection != "online" },
 	"problems": func(d health.Device) bool { return len(d.Problems) > 0 },
 }
 
@@ -33,8 +32,6 @@ func (c *console) devices(ctx context.Context, r *http.Request) (any, error) {
 	request, keep := listing(r), deviceFilters[r.FormValue("show")]
 	if keep != nil {
 		request.Limit = 0
-	} else if request.Prefix == "" {
-		keep = health.Device.IsListed
 	}
 	var rows []health.Device
 	for began, more := time.Now(), true; more; {
@@ -84,7 +81,6 @@ func (c *console) device(ctx context.Context, r *http.Request) (any, error) {
 		"Wipes": wipes, "Wipeable": len(access.Device.PublicKey) > 0 && !slices.ContainsFunc(wipes, func(w *wire.Wipe) bool { return bytes.Equal(w.Key, access.Device.PublicKey) }),
 		"Device": device, "MassChange": record.MassChange, "Lost": health.LostSavesOf(record.Health), "Sick": record.Health.GetSick(),
 		"Stops": reader.Stops.Of(request.Device), "Frozen": record.Frozen, "Alarms": alarmsOf(record),
-		"Braked": c.braked(ctx, reader.Stops.Of(request.Device)), "Approved": r.Form.Has("approved"),
 		"Grants": access.Grants, "Incidents": incidents, "Folders": c.folderNames(ctx, access.Grants, incidents.GetIncidents()),
 	}, err
 }

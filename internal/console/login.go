@@ -22,7 +22,6 @@ import (
 	"vouch/internal/cluster"
 	"vouch/internal/config"
 	"vouch/internal/disk"
-	"vouch/internal/pagekit"
 	"vouch/internal/signin"
 	"vouch/internal/wire"
 )
@@ -75,7 +74,7 @@ type door struct {
 	admin                    *cluster.Admin
 	gate                     *signin.Gate
 	password, viewerPassword string
-	cookie                   pagekit.Cookie // Browsers share cookies between ports, so each console names its own.
+	cookie                   string // Browsers share cookies between ports, so each console names its own.
 	sessions                 *expirable.LRU[string, *session]
 	attempts                 *rate.Limiter
 }
@@ -83,13 +82,18 @@ type door struct {
 func newDoor(admin *cluster.Admin, password string) *door {
 	return &door{
 		admin: admin, gate: signin.NewGate(admin), password: password, viewerPassword: viewerPassword(admin.Dir),
-		cookie:   pagekit.Cookie{Name: "vouch-" + rand.Text()[:8], SameSite: http.SameSiteStrictMode},
+		cookie:   "vouch-" + rand.Text()[:8],
 		sessions: expirable.NewLRU[string, *session](1000, nil, sessionLife),
 		attempts: rate.NewLimiter(2, 10),
 	}
 }
 
-func (d *door) session(r *http.Request) string { return d.cookie.Get(r) }
+func (d *door) session(r *http.Request) string {
+	if cookie, err := r.Cookie(d.cookie); err == nil {
+		return cookie.Value
+	}
+	return ""
+}
 
 // route adds what needs no session.
 func (d *door) route(public *http.ServeMux) {
@@ -148,7 +152,7 @@ func (d *door) login(w http.ResponseWriter, r *http.Request) {
 func (d *door) admit(w http.ResponseWriter, r *http.Request, s *session) {
 	id := rand.Text()
 	d.sessions.Add(id, s)
-	d.cookie.Set(w, r, id)
+	http.SetCookie(w, &http.Cookie{Name: d.cookie, Value: id, Path: "/", HttpOnly: true, Secure: signin.IsSecure(r), SameSite: http.SameSiteStrictMode})
 }
 
 func (d *door) logout(w http.ResponseWriter, r *http.Request) {

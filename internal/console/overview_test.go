@@ -1,8 +1,7 @@
 package console
 
 import (
-	"net/http"
-	"net/http/httptest"
+	"strings"
 	"testing"
 	"time"
 
@@ -14,9 +13,9 @@ import (
 func TestTheOverviewSaysWhichChangesAreYetToBeCounted(t *testing.T) {
 	now := time.Now()
 	page := func(recent *wire.ActivityReply) string {
-		text := httptest.NewRecorder()
-		render(text, http.StatusOK, "live", summarize(&sample{At: now, Recent: recent, Points: []point{{}}}, now))
-		return text.Body.String()
+		var text strings.Builder
+		require.NoError(t, pages().ExecuteTemplate(&text, "live", summarize(&sample{At: now, Recent: recent, Points: []point{{}}}, now)))
+		return text.String()
 	}
 	require.Contains(t, page(&wire.ActivityReply{SinceNs: now.UnixNano()}), "are unknown: a metadata server started then")
 	require.NotContains(t, page(&wire.ActivityReply{}), "a metadata server started then")

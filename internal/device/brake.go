@@ -8,7 +8,6 @@ import (
 
 	"vouch/internal/brake"
 	"vouch/internal/clock"
-	"vouch/internal/device/accepting"
 	"vouch/internal/device/files"
 	"vouch/internal/device/local"
 	"vouch/internal/link"
@@ -115,10 +114,10 @@ func (d *Device) Discard(ctx context.Context, path string) (decision Decision, _
 		return Decision{WasHeld: true}, heldErr
 	}
 	braked, err := d.core.DiscardBraked(ctx, path)
-	if err == nil && braked == (files.Discarded{}) && !wasHeld && (heldErr == nil || accepting.IsNotHeld(heldErr)) {
+	if err == nil && braked == (files.Discarded{}) && !wasHeld && (heldErr == nil || files.IsNotHeld(heldErr)) {
 		braked, err = d.discardOnceStopped(ctx, path)
 	}
-	if (braked.Files > 0 || err != nil) && accepting.IsNotHeld(heldErr) {
+	if (braked.Files > 0 || err != nil) && files.IsNotHeld(heldErr) {
 		heldErr = nil
 	}
 	if err == nil && braked.Folder != 0 && braked.Left == 0 {

@@ -138,7 +138,6 @@ func (d *Device) calls() local.Mux {
 	order(d, mux, CallDrop, func(_ context.Context, id string, _ *local.Stream) error { return d.Quarantine().Drop(id) })
 	d.serveBrake(mux)
 	d.serveLocks(mux)
-	d.serveLinks(mux)
 	CallWatch.Handle(mux, d.serveWatch)
 	return mux
 }

@@ -37,7 +37,6 @@ import (
 	"vouch/internal/device/downloads"
 	"vouch/internal/device/files"
 	"vouch/internal/device/holds"
-	"vouch/internal/device/hosted"
 	"vouch/internal/device/local"
 	"vouch/internal/device/locks"
 	"vouch/internal/device/mount"
@@ -48,7 +47,6 @@ import (
 	"vouch/internal/disk"
 	"vouch/internal/heap"
 	"vouch/internal/identity"
-	"vouch/internal/link"
 	"vouch/internal/neighbours"
 	"vouch/internal/rpc"
 	"vouch/internal/wire"
@@ -70,9 +68,8 @@ type Config struct {
 	// Processes describes those applications. A mount brings its own.
 	Processes files.Processes
 	Observer  files.Observer
-	// Giving and Listen are as for neighbours.Host.
+	// Giving is as for neighbours.Host.
 	Giving func(*wire.SitePieces)
-	Listen func(address string) (net.Listener, error)
 	// Network is as for rpc.Dialer.
 	Network func(ctx context.Context, address string) (net.Conn, error)
 	Clock   clock.Clock
@@ -95,10 +92,8 @@ type Device struct {
 	holds       *holds.Teller
 	downloads   *downloads.Log
 	wiping      wiping
-	mount       *mount.Mount       // Nil if unmounted.
-	hosted      *hosted.FileSystem // Nil unless it is on a share host.
-	refusal     *hosted.Refusal
-	hidden      string // A name beneath the mount point.
+	mount       *mount.Mount // Nil if unmounted.
+	hidden      string       // A name beneath the mount point.
 	closers     []func() error
 
 	discardOrders chan uint64 // Folders.
@@ -155,21 +150,11 @@ func (d *Device) open(cfg Config) error {
 		syncing.Instance, syncing.Restrictions = rand.Uint64()|1, loadRestrictions(d.state, d.log)
 	}
 	syncing.Clock, syncing.Logger, syncing.Dialer = d.clock, d.log, rpc.Dialer{Credentials: d.credentials, Network: cfg.Network, Proxied: true}
-	d.wiping.dialer, d.wiping.denied = syncing.Dialer, make(chan struct{}, 1)
-	if d.settings.ShareHost != 0 {
-		d.refusal = hosted.LoadRefusal(filepath.Join(d.state, refusalFile))
-	}
-	syncing.OnStatus = func(status link.Status) {
-		if d.refusal != nil {
-			d.refusal.Hear(status.Connected, link.IsDenied(status.Err))
-		}
-		d.wiping.hear(status)
-		d.core.SetDenied(link.IsDenied(status.Err))
-	}
+	d.wiping.dialer, d.wiping.denied, syncing.OnStatus = syncing.Dialer, make(chan struct{}, 1), d.wiping.hear
 	d.locks = locks.NewKeeper(d.Name())
-	syncing.Locks, syncing.ShareHost = d.locks, d.settings.ShareHost
+	syncing.Locks = d.locks
 	given := &neighbours.OnDisk{}
-	syncing.Site = neighbours.Host{Store: given, Giving: cfg.Giving, Listen: cfg.Listen}
+	syncing.Site = neighbours.Host{Store: given, Giving: cfg.Giving}
 	d.syncer = syncer.New(syncing)
 	if d.state != "" {
 		d.downloads = downloads.New(d.syncer.TellDownloads)
@@ -201,9 +186,6 @@ func (d *Device) open(cfg Config) error {
 			return err
 		}
 		d.closers = append(d.closers, d.mount.Close)
-	}
-	if err := d.serveSamba(); err != nil {
-		return err
 	}
 	d.startServing(listener)
 	return nil
@@ -248,11 +230,11 @@ func (d *Device) openCore(cfg Config) (err error) {
 		coreConfig.Disk, coreConfig.Memory, d.closers = dir, shm.For(d.state, d.Name()), append(d.closers, dir.Close)
 	}
 	if d.state != "" && !cfg.Unmounted {
-		if err := d.prepareMount(cfg.Restart != nil && d.settings.ShareHost == 0); err != nil { // A share's clients open their files again.
+		if err := d.prepareMount(cfg.Restart != nil); err != nil {
 			return err
 		}
 		coreConfig.FirstNumber = d.mount.FirstNumber()
-		coreConfig.Kernel, coreConfig.Processes, coreConfig.Self, coreConfig.Boot = d.kernel(), d.processes(), files.Process(os.Getpid()), bootID()
+		coreConfig.Kernel, coreConfig.Processes, coreConfig.Self, coreConfig.Boot = d.mount, d.mount, files.Process(os.Getpid()), bootID()
 		d.openOutside(&coreConfig)
 	}
 	if d.core, err = files.Open(coreConfig); err != nil {
@@ -354,7 +336,6 @@ func (d *Device) settleMount(ctx context.Context) error {
 // Status is what `vouch status` shows.
 type Status struct {
 	Device string `json:"device"`
-	User   string `json:"user"`
 	Mount  string `json:"mount"`
 	Build  string `json:"build"`
 	syncer.Connection
@@ -367,7 +348,7 @@ type Status struct {
 // Status reports on the files and the connection.
 func (d *Device) Status() Status {
 	connection, problems := d.syncer.Status()
-	status := Status{Device: d.Name(), User: d.syncer.User(), Mount: d.mountDir, Build: d.build, Connection: connection, Status: d.core.Status()}
+	status := Status{Device: d.Name(), Mount: d.mountDir, Build: d.build, Connection: connection, Status: d.core.Status()}
 	status.UploadBytes = max(0, status.UploadBytes-d.syncer.Uploaded())
 	if d.hidden != "" {
 		problems = append(problems, report.Problem{

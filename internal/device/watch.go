@@ -21,26 +21,20 @@ func (d *Device) serveWatch(ctx context.Context, path string, stream *local.Stre
 			return false, err
 		}
 	}
-	batches := gob.NewEncoder(stream)
-	return false, d.follow(ctx, path, func(batch []watch.Change) error { return batches.Encode(batch) })
-}
-
-// follow is a hosted.Follow.
-func (d *Device) follow(ctx context.Context, path string, each func([]watch.Change) error) error {
-	queue := watch.NewQueue(path)
+	queue, batches := watch.NewQueue(path), gob.NewEncoder(stream)
 	defer d.core.Watch(queue)()
 	var batch []watch.Change
 	for {
 		// The kernel may still show what a change replaced.
 		err := d.settleMount(ctx)
 		if err == nil {
-			err = each(batch)
+			err = batches.Encode(batch)
 		}
 		if err == nil {
 			batch, err = queue.Next(ctx)
 		}
 		if err != nil {
-			return err
+			return false, err
 		}
 	}
 }

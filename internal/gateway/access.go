@@ -12,7 +12,6 @@ import (
 	"golang.org/x/time/rate"
 
 	"vouch/internal/clock"
-	"vouch/internal/gateway/harm"
 	"vouch/internal/gateway/regrant"
 	"vouch/internal/gateway/series"
 	"vouch/internal/identity"
@@ -53,7 +52,7 @@ type device struct {
 	changes  atomic.Uint64 // Counts the times that its access went out of date.
 	loading  clock.Mutex
 	regrants regrant.State
-	brakes   harm.Tally
+	brakes   brakes
 	series   series.Table
 	offers   offers
 	sessions []*session // Guarded by roster.mu.

@@ -21,26 +21,12 @@ const (
 // progress is what a device last said that it lacks. Being sent an update is not
 // having the file, so only the device can tell; and one that cannot answer is behind too.
 type progress struct {
-	settled  atomic.Bool // It lacked nothing, and has been sent nothing since.
-	returned instant     // When it began to be sent what it had missed.
+	settled atomic.Bool // It lacked nothing, and has been sent nothing since.
 
 	mu     sync.Mutex
 	asked  time.Time // Zero unless a question is out.
 	lag    *wire.Lag
 	unable bool // Its build does not know the question.
-}
-
-// noteReturn runs for each page of missed revisions. A device that is always behind is not always returning.
-func (p *progress) noteReturn() {
-	if p.settled.Store(false); p.returned.age() > 3*behindAfter {
-		p.returned.set(time.Now())
-	}
-}
-
-// due returns when the device must have what it had missed, and whether that is still to come.
-func (p *progress) due() (time.Time, bool) {
-	left := behindAfter - min(p.returned.age(), behindAfter)
-	return time.Now().Add(left), left > 0
 }
 
 // askLags goes round the devices that may lack something. An idle one is not asked.

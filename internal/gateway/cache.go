@@ -10,10 +10,7 @@ import (
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 	"golang.org/x/sync/singleflight"
 
-	"vouch/internal/blocktree"
 	"vouch/internal/clock"
-	"vouch/internal/gateway/harm"
-	"vouch/internal/gateway/shelf"
 	"vouch/internal/wire"
 )
 
@@ -22,7 +19,6 @@ const (
 	inlineCacheBytes  = 256 << 20
 	passingCacheBytes = 192 << 20 // An upload's whole window, or a block is gone before it is announced.
 	owedCacheBytes    = 512 << 20
-	newsBytes         = 32 << 20
 	unusedTime        = 3 * time.Second
 	hotUnusedTime     = time.Hour
 	// crowd is how many subscribers here make a folder's large blocks worth keeping.
@@ -36,15 +32,13 @@ const (
 // hashes by a gateway. Each kind has its own budget, so that one large file
 // flushes nothing else. Cached blocks are never modified.
 type cache struct {
-	small   *shelf.Shelf[blockKey] // Whole small blocks, and patches under the base that they need.
-	inline  *shelf.Shelf[blockKey] // Blocks and patches whose commit has not been published yet.
-	owed    *shelf.Shelf[blockKey] // Inline blocks that were left behind, which devices will ask for however busy the gateway is.
-	news    *shelf.Shelf[blockKey] // No data: it names the small files that updates have lately announced.
-	passing *shelf.Shelf[blockKey] // Large blocks that few will fetch.
-	hot     *shelf.Shelf[blockKey] // Large blocks that a crowd will.
+	small   *shelf // Whole small blocks, and patches under the base that they need.
+	inline  *shelf // Blocks and patches whose commit has not been published yet.
+	owed    *shelf // Inline blocks that were left behind, which devices will ask for however busy the gateway is.
+	passing *shelf // Large blocks that few will fetch.
+	hot     *shelf // Large blocks that a crowd will.
 	flights singleflight.Group
-	looks   harm.Looks
-	parts   blocktree.Cutter
+	looks   looks
 
 	mu       sync.Mutex
 	receipts *simplelru.LRU[receipt, time.Time]
@@ -67,15 +61,14 @@ type receipt struct {
 func newCache(hotBytes int) *cache {
 	receipts, _ := simplelru.NewLRU[receipt, time.Time](receiptCount, nil) // Fails only on a size below one.
 	return &cache{
-		small: shelf.New[blockKey](smallCacheBytes), inline: shelf.New[blockKey](inlineCacheBytes), owed: shelf.New[blockKey](owedCacheBytes),
-		news: shelf.New[blockKey](newsBytes), passing: shelf.New[blockKey](passingCacheBytes), hot: shelf.New[blockKey](hotBytes),
-		receipts: receipts, looks: harm.NewLooks(), parts: blocktree.NewCutter(),
+		small: newShelf(smallCacheBytes), inline: newShelf(inlineCacheBytes), owed: newShelf(owedCacheBytes),
+		passing: newShelf(passingCacheBytes), hot: newShelf(hotBytes), receipts: receipts, looks: newLooks(),
 	}
 }
 
 func (c *cache) get(key blockKey) *wire.Block {
-	for _, s := range []*shelf.Shelf[blockKey]{c.small, c.owed, c.passing, c.hot} {
-		if block := s.Get(key); block != nil {
+	for _, s := range []*shelf{c.small, c.owed, c.passing, c.hot} {
+		if block := s.get(key); block != nil {
 			return block
 		}
 	}
@@ -85,29 +78,29 @@ func (c *cache) get(key blockKey) *wire.Block {
 func (c *cache) add(key blockKey, block *wire.Block, members int) {
 	switch {
 	case len(block.Data) <= wire.MaxInlineBlockBytes:
-		c.small.Add(key, block)
+		c.small.add(key, block)
 	case members < crowd:
-		c.passing.Add(key, block)
+		c.passing.add(key, block)
 	default:
-		c.hot.Add(key, block)
+		c.hot.add(key, block)
 	}
 }
 
 // expire keeps an idle gateway small, until ctx ends. Only a crowd comes back for a block after long.
 func (c *cache) expire(ctx context.Context) {
 	for clock.Sleep(ctx, time.Second) {
-		for _, s := range []*shelf.Shelf[blockKey]{c.small, c.inline, c.owed, c.news} {
-			s.Expire(longestWait)
+		for _, s := range []*shelf{c.small, c.inline, c.owed} {
+			s.expire(longestWait)
 		}
-		c.passing.Expire(unusedTime)
-		c.hot.Expire(hotUnusedTime)
+		c.passing.expire(unusedTime)
+		c.hot.expire(hotUnusedTime)
 	}
 }
 
 // forget drops a folder's blocks, but for those whose commit is yet to be published.
 func (c *cache) forget(folder uint64) {
-	for _, s := range []*shelf.Shelf[blockKey]{c.small, c.owed, c.passing, c.hot} {
-		s.Forget(func(key blockKey) bool { return key.folder == folder })
+	for _, s := range []*shelf{c.small, c.owed, c.passing, c.hot} {
+		s.forget(folder)
 	}
 }
 
@@ -118,34 +111,26 @@ func keyOf(folder uint64, block *wire.Block) blockKey {
 }
 
 func (c *cache) addInline(folder uint64, block *wire.Block) {
-	c.inline.Add(blockKey{folder: folder, hash: wire.Hash(block.Hash)}, block)
-	c.small.Add(keyOf(folder, block), block)
+	c.inline.add(blockKey{folder: folder, hash: wire.Hash(block.Hash)}, block)
+	c.small.add(keyOf(folder, block), block)
 }
 
 func (c *cache) owe(folder uint64, inline []*wire.Block) {
 	for _, block := range inline {
-		c.owed.Add(keyOf(folder, block), block)
+		c.owed.add(keyOf(folder, block), block)
 	}
 }
 
-func (c *cache) announce(folder uint64, revisions []*wire.Revision) {
-	for _, r := range revisions {
-		if size := r.Content.GetSize(); r.WroteContent() && size > 0 && size <= wire.MaxInlineBlockBytes {
-			c.news.Add(blockKey{folder: folder, hash: r.Content.BlockHash(0)}, new(wire.Block))
-		}
-	}
-}
-
-// owes reports whether a recent update promised the block, even one whose content never came this way.
+// owes reports whether a recent update had to leave the block behind.
 func (c *cache) owes(folder uint64, block *wire.Block) bool {
-	return c.news.Get(blockKey{folder: folder, hash: wire.Hash(block.Hash)}) != nil || c.owed.Get(keyOf(folder, block)) != nil
+	return c.owed.get(keyOf(folder, block)) != nil
 }
 
 // takeInline returns what came with these revisions' commits. Each is taken
 // once, or an edit would carry every earlier patch to its file.
 func (c *cache) takeInline(folder uint64, revisions []*wire.Revision) []*wire.Block {
 	return gather(folder, revisions, func(r *wire.Revision, key blockKey) *wire.Block {
-		return c.inline.Take(key)
+		return c.inline.take(key)
 	})
 }
 
@@ -155,7 +140,7 @@ func (c *cache) smallContent(folder uint64, revisions []*wire.Revision, device s
 		if r.Device == device || r.Content.Size > wire.MaxSmallBytes {
 			return nil
 		}
-		return c.small.Get(key)
+		return c.small.get(key)
 	})
 }
 

@@ -1,7 +1,6 @@
 package gateway_test
 
 import (
-	"cmp"
 	"context"
 	"crypto/rand"
 	"fmt"
@@ -63,20 +62,14 @@ type server interface {
 func startCluster(t *testing.T, limits gateway.Limits) *cluster { return startGateways(t, 2, limits) }
 
 func startGateways(t *testing.T, gateways int, limits gateway.Limits) *cluster {
-	return startInZones(t, limits, make([]string, gateways)...)
-}
-
-// startInZones starts a gateway in each. Without a name, it has a zone to itself.
-func startInZones(t *testing.T, limits gateway.Limits, gateways ...string) *cluster {
-	zones := append(make([]string, 6), gateways...)
 	ctx, cancel := context.WithTimeout(t.Context(), 3*patience)
 	t.Cleanup(cancel)
 	c := &cluster{Trust: rpctest.NewTrust(t), t: t, ctx: ctx, ahead: new(atomic.Int64)}
 	var listeners []net.Listener
 	var seeds []string
-	for i, role := range strings.Fields("meta meta meta block block block" + strings.Repeat(" gateway", len(gateways))) {
+	for i, role := range strings.Fields("meta meta meta block block block" + strings.Repeat(" gateway", gateways)) {
 		listeners = append(listeners, rpctest.Listen(t))
-		c.servers = append(c.servers, &wire.Server{Name: fmt.Sprint(role, i), Role: role, Address: listeners[i].Addr().String(), Zone: cmp.Or(zones[i], fmt.Sprint(i))})
+		c.servers = append(c.servers, &wire.Server{Name: fmt.Sprint(role, i), Role: role, Address: listeners[i].Addr().String(), Zone: fmt.Sprint(i)})
 		if role == "meta" {
 			seeds = append(seeds, c.servers[i].Address)
 		}

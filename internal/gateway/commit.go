@@ -6,7 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"vouch/internal/gateway/appends"
 	"vouch/internal/gateway/series"
 	"vouch/internal/rpc"
 	"vouch/internal/wire"
@@ -74,9 +73,6 @@ func (s *Server) commitInTurn(ctx context.Context, c *session, turn *series.Memb
 	for tries := 0; ; tries++ {
 		epoch := sh.epoch.Load() + lead(tries)
 		job := &storing{folder: folder, epoch: epoch, lengths: lengths, again: tries > 0}
-		if tries == 0 && sh.takesJoins.Load() && slices.ContainsFunc(e.inline, func(b *wire.Block) bool { return b.Patch != nil }) && s.neighbours.allReadJoins() {
-			job.appends = &appends.Commit{Blocks: s.blocks, Folder: folder, Epoch: epoch}
-		}
 		if len(e.unknown) == 0 { // Nothing more is likely to be missing, so the relay need not wait for the block servers.
 			job.checked = func(baseless []wire.Hash) {
 				ahead.start(ctx, baseless)
@@ -89,10 +85,7 @@ func (s *Server) commitInTurn(ctx context.Context, c *session, turn *series.Memb
 			return err
 		}
 		missing := slices.Concat(found.missing, found.unread) // An upload asks about those a few at a time, and sends only what is lacking.
-		var storedIn, proposedIn time.Duration                // Zero with no content, and if it shares an earlier commit's proposal.
-		if len(e.inline) > 0 {
-			storedIn = time.Since(entered)
-		}
+		storedIn := time.Since(entered)
 		place.Expire(sharedHold)
 		turn.Stored(len(missing) > 0)
 		if err := ahead.finish(ctx, missing); err != nil {
@@ -102,26 +95,21 @@ func (s *Server) commitInTurn(ctx context.Context, c *session, turn *series.Memb
 		var answer *wire.ShardCommitReply
 		ready := time.Now()
 		if len(missing) == 0 {
-			answer, err = turn.Propose(ctx, job.appends.Describe(found.stamped, &wire.ShardCommit{
+			answer, err = turn.Propose(ctx, &wire.ShardCommit{
 				Folder: folder, Device: d.peer.Name, Ops: request.Ops, Epoch: epoch, Unstamped: wire.JoinHashes(e.inherited),
 				SentNs: request.SentNs, Ticket: request.Ticket,
-			}), func(ctx context.Context, commit *wire.ShardCommit) (*wire.ShardCommitReply, error) {
+			}, func(ctx context.Context, commit *wire.ShardCommit) (*wire.ShardCommitReply, error) {
 				proposed := time.Now()
-				answer, err := s.proposeChecked(ctx, d, request, commit)
-				proposedIn = time.Since(proposed)
-				s.metrics.waited("shard", proposedIn)
-				if err == nil && len(commit.Joins) > 0 {
-					sh.takesJoins.Store(answer.TakesJoins)
-				}
-				return answer, err
+				defer func() { s.metrics.waited("shard", time.Since(proposed)) }()
+				return s.proposeChecked(ctx, d, request, commit)
 			})
 		}
 		if !answer.GetReconfirm() && answer.GetTicket() == 0 {
 			s.noteWaste(request, answer.GetOutcomes())
 		}
 		if reply.Ticket = answer.GetTicket(); reply.Ticket != 0 || len(missing) > 0 || errors.Is(err, series.ErrOutOfTurn) {
-			s.cache.giveReceipts(folder, d, except(job.appends.Whole(hashesOf(e.inline)), missing))
-			reply.Missing, reply.Stored = wire.JoinHashes(missing), !job.appends.Any()
+			s.cache.giveReceipts(folder, d, except(hashesOf(e.inline), missing))
+			reply.Missing, reply.Stored = wire.JoinHashes(missing), true
 			return nil
 		} else if err != nil {
 			return err
@@ -131,14 +119,14 @@ func (s *Server) commitInTurn(ctx context.Context, c *session, turn *series.Memb
 		}
 		if !answer.Reconfirm {
 			s.cache.spendReceipts(folder, d, e.receipted, e.unknown)
-			place.Commit(storedIn, proposedIn)
+			place.Commit(storedIn + time.Since(ready))
 			s.metrics.committed(len(request.Ops), time.Since(began))
 			reply.Outcomes, reply.Unlimited, reply.BrakeUsed = answer.Outcomes, answer.Unlimited, answer.GetBrake().GetUsed()
 			return nil
 		}
 		s.metrics.reconfirmations.Inc()
 		sh.raiseEpoch(answer.Epoch)
-		e = e.again(answer.Epoch > epoch || job.appends.Any(), hasReceipt)
+		e = e.again(answer.Epoch > epoch, hasReceipt)
 	}
 }
 

@@ -8,7 +8,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"vouch/internal/gateway/appends"
 	"vouch/internal/gateway/window"
 	"vouch/internal/wire"
 )
@@ -41,7 +40,6 @@ func timeFor(request any) time.Duration {
 
 // evidence sorts a request's blocks by what it takes to be sure of them.
 type evidence struct {
-	ops       []*wire.Op
 	inline    []*wire.Block // To be stored.
 	receipted []wire.Hash   // Written or read for this save: to be found and stamped.
 	inherited []wire.Hash   // Said to be retained, which the shard will check: to be found.
@@ -50,7 +48,6 @@ type evidence struct {
 
 // sortBlocks takes the blocks that earlier commits of the series have just stored as carried. No revision may name those yet.
 func sortBlocks(request *wire.CommitRequest, named map[wire.Hash]int, carried []wire.Hash, hasReceipt func(wire.Hash) bool) (e evidence) {
-	e.ops = request.Ops
 	sorted := make(map[wire.Hash]bool, len(named))
 	repeated := func(hash wire.Hash) bool {
 		_, isNamed := named[hash]
@@ -91,7 +88,7 @@ func (e *evidence) addStored(hash wire.Hash, hasReceipt bool) {
 // again is what is left to do for a commit that its shard has sent back. A raised floor explains
 // that, and calls only for new stamps. Otherwise some inherited block is not retained after all.
 func (e evidence) again(floorRaised bool, hasReceipt func(wire.Hash) bool) evidence {
-	next := evidence{ops: e.ops, inline: e.inline, receipted: slices.Concat(e.receipted, e.unknown)}
+	next := evidence{inline: e.inline, receipted: slices.Concat(e.receipted, e.unknown)}
 	if floorRaised {
 		next.inherited = e.inherited
 		return next
@@ -106,13 +103,12 @@ func (e evidence) again(floorRaised bool, hasReceipt func(wire.Hash) bool) evide
 type findings struct {
 	missing []wire.Hash // The device has to send them.
 	unread  []wire.Hash // There was no time to read them again.
-	stamped []wire.Hash // As appends.Inherit returns them.
 }
 
 // confirm does all the checks at once.
 func (s *Server) confirm(ctx context.Context, d *device, job *storing, e evidence) (findings, error) {
 	var checks errgroup.Group
-	var absent, lost, stamped []wire.Hash
+	var absent, lost []wire.Hash
 	var reread findings
 	if len(e.receipted) > 0 {
 		checks.Go(func() (err error) {
@@ -122,7 +118,7 @@ func (s *Server) confirm(ctx context.Context, d *device, job *storing, e evidenc
 	}
 	if len(e.inherited) > 0 {
 		checks.Go(func() (err error) {
-			lost, stamped, err = appends.Inherit(ctx, s.blocks, job.folder, job.epoch, e.inherited, appends.MayBeJoined(e.ops))
+			lost, err = s.blocks.Inherited(ctx, job.folder, job.epoch, e.inherited)
 			return err
 		})
 	}
@@ -134,7 +130,7 @@ func (s *Server) confirm(ctx context.Context, d *device, job *storing, e evidenc
 	}
 	baseless, storeErr := s.storeInline(ctx, job, e.inline)
 	if err := checks.Wait(); storeErr == nil {
-		return findings{slices.Concat(absent, lost, reread.missing, baseless), reread.unread, stamped}, err
+		return findings{slices.Concat(absent, lost, reread.missing, baseless), reread.unread}, err
 	}
 	return findings{}, storeErr
 }
@@ -143,7 +139,7 @@ func (s *Server) confirm(ctx context.Context, d *device, job *storing, e evidenc
 // were collected meanwhile. Asking the device for those would send the commit to the back of every line.
 func (s *Server) storeInline(ctx context.Context, job *storing, blocks []*wire.Block) (baseless []wire.Hash, err error) {
 	if job.again && len(blocks) > 0 {
-		gone, err := s.blocks.AtHome(ctx, job.folder, job.epoch, hashesOf(blocks))
+		gone, err := s.blocks.Present(ctx, job.folder, job.epoch, hashesOf(blocks))
 		if err != nil {
 			return nil, err
 		}

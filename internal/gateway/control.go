@@ -4,7 +4,6 @@ import (
 	"context"
 
 	"vouch/internal/rpc"
-	"vouch/internal/weblink"
 	"vouch/internal/wire"
 )
 
@@ -19,7 +18,7 @@ func (s *Server) folders(ctx context.Context, c *session, _ *wire.Empty) (*wire.
 }
 
 func (s *Server) tellHeld(ctx context.Context, c *session, held *wire.HeldFiles) (*wire.AcceptOrder, error) {
-	return s.meta.TellHeld(ctx, &wire.HeldFiles{Device: c.device.peer.Name, Count: held.Count, Files: held.Files, Asking: held.Asking, Unshared: held.Unshared})
+	return s.meta.TellHeld(ctx, &wire.HeldFiles{Device: c.device.peer.Name, Count: held.Count, Files: held.Files, Asking: held.Asking})
 }
 
 // tellWipe is the one call that a revoked device may make.
@@ -30,8 +29,4 @@ func (s *Server) tellWipe(ctx context.Context, conn *rpc.Conn, told *wire.Wipe) 
 // tellDownloads serves a folder's former members too, since their last downloads matter most.
 func (s *Server) tellDownloads(ctx context.Context, c *session, told *wire.Downloads) (*wire.Empty, error) {
 	return s.meta.TellDownloads(ctx, &wire.Downloads{Folder: told.Folder, Device: c.device.peer.Name, User: c.device.access.Load().user, Seqs: told.Seqs, AgesMs: told.AgesMs})
-}
-
-func (s *Server) links(ctx context.Context, c *session, request *wire.LinkRequest) (*wire.Links, error) {
-	return weblink.Answer(ctx, s.meta, c.device.peer.Name, request, func(folder uint64) error { return s.permits(c.device, folder, wire.Permission_READ) })
 }

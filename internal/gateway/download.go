@@ -34,20 +34,18 @@ func (s *Server) getBy(replied context.Context, conn *rpc.Conn, request *wire.Ge
 		if err != nil {
 			return nil, err
 		}
-		block = s.cache.parts.Cut(block, request.Part)
 		s.metrics.waited("find", time.Since(began))
 		owed := s.cache.owes(request.Folder, block)
-		due, isDue := c.progress.due()
-		step, w, from := "fetch_line", s.load.deliveries, stream{folder: request.Folder, catchUp: !owed, isDue: isDue && !owed}
+		step, w, from := "fetch_line", s.load.deliveries, stream{folder: request.Folder, catchUp: !owed}
 		rank := admission.CatchingUp
-		if request.Background || block.Proof != nil || len(block.Data) > wire.MaxInlineBlockBytes {
-			step, w, rank, due, from.isDue = "large_line", s.load.large, admission.Offered, time.Time{}, false
+		if request.Background || len(block.Data) > wire.MaxInlineBlockBytes {
+			step, w, rank = "large_line", s.load.large, admission.Offered
 		}
 		if owed {
 			rank = admission.Promised
 		}
 		bytes := updateBytes + len(block.Data)
-		place, err := awaitTurn(ctx, s, step, w, from, window.Work{Bytes: bytes, Rank: rank, Due: due})
+		place, err := awaitTurn(ctx, s, step, w, from, window.Work{Bytes: bytes, Rank: rank})
 		if err != nil {
 			return nil, err
 		}
@@ -72,7 +70,7 @@ func (s *Server) find(ctx context.Context, c *session, request *wire.GetBlockReq
 		return nil, errHashSize
 	}
 	key := blockKey{folder: request.Folder, hash: wire.Hash(request.Hash)}
-	block := s.cache.owed.Get(key) // Its author had no patch to send, so none is looked for.
+	block := s.cache.owed.get(key) // Its author had no patch to send, so none is looked for.
 	if copy(key.base[:], request.Base); block == nil {
 		block = s.cache.get(key)
 	}
@@ -94,13 +92,6 @@ func (s *Server) find(ctx context.Context, c *session, request *wire.GetBlockReq
 			return nil, err
 		}
 		defer done()
-	}
-	if r := request.Part; r.GetOffset() > 0 { // A slow reader must not have the whole block read again for each part.
-		if part, err := s.blocks.GetPart(ctx, &wire.PartRequest{Folder: key.folder, Hash: request.Hash, Size: request.Size, Offset: r.Offset, Length: r.Length}); err == nil {
-			block = &wire.Block{Hash: request.Hash, Data: part.Data, Proof: part.Proof, SentNs: time.Now().UnixNano()}
-			s.metrics.served(block, "servers")
-			return block, nil
-		}
 	}
 	block, err := s.fetch(ctx, key, int(min(request.Size, wire.BlockSize)))
 	if rpc.CodeOf(err) == rpc.NotFound {

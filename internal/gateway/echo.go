@@ -69,7 +69,7 @@ func (c *session) sent(w *window.Window[stream], from stream, bytes int) {
 			c.trail.answered(ahead)
 			if load := c.server.load; w == load.deliveries {
 				late := time.Since(asked) - roundTrip
-				load.late.Deliveries.Note(c.device.peer.Name, late-admission.Unqueued(0, bytes))
+				load.delays.note(c, late)
 				load.yield.Note(late)
 			}
 			c.server.metrics.echoed(standsFor, time.Since(asked))

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"vouch/internal/gateway/homes"
-	"vouch/internal/gateway/stopwatch"
 	"vouch/internal/wire"
 )
 
@@ -66,16 +65,9 @@ func (f *feed) publish(revisions []*wire.Revision) bool {
 
 	delivered := f.fanOut(update, s.cache.takeInline(f.folder, revisions)) * len(revisions)
 	s.relay.published(revisions)
-	s.stopwatch.Consider(s.life, f.folder, revisions, f.members)
+	s.stopwatch.consider(f, revisions)
 	s.metrics.delivered(delivered, s.cfg.Clock().Sub(time.Unix(0, revisions[0].TimeNs)))
 	return true
-}
-
-func (f *feed) members() (all []stopwatch.Member) {
-	for _, sub := range f.subscribers {
-		all = append(all, stopwatch.Member{Conn: sub.session.conn, Since: sub.session.since})
-	}
-	return all
 }
 
 func (f *feed) forgetOld() {

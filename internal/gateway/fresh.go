@@ -126,7 +126,7 @@ func (s *Server) shed(stale []uint32, shared bool) {
 func (s *Server) askPeers(m *wire.ClusterMap) []leaving.Peer {
 	ctx, cancel := context.WithTimeout(s.life, peerPatience)
 	defer cancel()
-	clients := s.neighbours.Clients()
+	clients := s.neighbours.clients()
 	others := slices.DeleteFunc(slices.Clone(m.GetServers()), func(server *wire.Server) bool { return clients[server.Address] == nil })
 	peers := make([]leaving.Peer, len(others))
 	var asking sync.WaitGroup

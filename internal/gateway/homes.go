@@ -27,7 +27,7 @@ func (s *Server) followHomes() {
 	for began := time.Now(); clock.Sleep(s.life, homes.Round); {
 		report := s.homeReport(time.Since(began))
 		began = time.Now()
-		if planner := s.neighbours.PlannerBefore(report.Address); planner != nil || report.Address == "" {
+		if planner := s.neighbours.plannerBefore(report.Address); planner != nil || report.Address == "" {
 			s.planning.report(s.life, planner, report)
 		} else {
 			before := s.planning.table.Load().GetGateways()
@@ -84,7 +84,7 @@ func (s *Server) homeReport(period time.Duration) *wire.HomeReport {
 	report := &wire.HomeReport{Address: s.address, TableId: s.planning.table.Load().GetId()}
 	s.mu.RUnlock()
 	report.Fit, report.Draining = !s.blockless.Load(), s.draining.Load()
-	report.LagNs = max(s.load.lag.Load(), int64(s.missed()), int64(s.load.late.At(time.Now())))
+	report.LagNs = max(s.load.lag.Load(), int64(s.missed()), int64(s.load.delays.median(time.Now())))
 	var folders []*wire.FolderWork
 	for _, sh := range s.allShards() {
 		report.Fit = report.Fit && !sh.failed.Load()
@@ -122,5 +122,5 @@ func (s *Server) missed() time.Duration {
 	for _, sh := range s.allShards() {
 		silence = max(silence, sh.heard.age()-staleAfter)
 	}
-	return min(max(silence, 0)-min(time.Since(s.neighbours.InTouch()), time.Hour), time.Hour)
+	return min(max(silence, 0)-min(time.Since(s.neighbours.inTouch()), time.Hour), time.Hour)
 }

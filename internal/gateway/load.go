@@ -9,7 +9,6 @@ import (
 
 	"vouch/internal/clock"
 	"vouch/internal/gateway/admission"
-	"vouch/internal/gateway/homes"
 	"vouch/internal/gateway/window"
 	"vouch/internal/yield"
 )
@@ -51,7 +50,7 @@ type load struct {
 	yield             *yield.Yield           // Of large blocks, to small saves.
 	stores, reads     *window.Window[uint64] // With the block servers, by folder.
 	rereads           *window.Window[uint64]
-	late              homes.Lag
+	delays            delays
 	background        *semaphore.Weighted
 	logs              *semaphore.Weighted // Apart from background, so that news waits behind no content.
 }
@@ -61,7 +60,6 @@ type load struct {
 type stream struct {
 	folder  uint64
 	catchUp bool
-	isDue   bool // Its devices have just returned.
 }
 
 func newLoad() *load {

@@ -11,7 +11,6 @@ import (
 	dto "github.com/prometheus/client_model/go"
 
 	"vouch/internal/rpc"
-	"vouch/internal/weblink"
 	"vouch/internal/wire"
 )
 
@@ -132,7 +131,7 @@ func (s *Server) stats(_ context.Context, _ *rpc.Conn, request *wire.GatewayStat
 	_, stats.StaleShards = s.freshness()
 	stats.OverQuotaFolders = s.overQuota()
 	stats.CommitLatency, stats.Commits = histogramOf(s.metrics.commitLatency)
-	stats.Timed = s.stopwatch.Order(request.TimeOneIn)
+	stats.Timed = s.stopwatch.order(request.TimeOneIn)
 	slices.Sort(request.Devices)
 	for c, is := range s.conditions() {
 		describe := func() *wire.ConnectedDevice {
@@ -140,15 +139,15 @@ func (s *Server) stats(_ context.Context, _ *rpc.Conn, request *wire.GatewayStat
 				Device: c.device.peer.Name, Build: c.hello.Load().GetBuild(), BehindMs: is.behind.Milliseconds(), LackingFiles: is.lacking,
 			}
 		}
-		if hello := c.hello.Load(); hello.Extra && is.behind == 0 { // Its main gateway speaks for the device.
-			continue
-		} else if !hello.Extra && hello.Build != weblink.BrowserBuild {
-			if stats.ConnectedDevices++; is.known {
-				stats.LagKnownDevices++
+		if c.hello.Load().Extra {
+			if is.behind == 0 { // Its main gateway speaks for the device.
+				continue
 			}
-			if hello.TellsHeld {
-				stats.HeldKnownDevices++
-			}
+		} else if stats.ConnectedDevices++; is.known {
+			stats.LagKnownDevices++
+		}
+		if hello := c.hello.Load(); hello.TellsHeld && !hello.Extra {
+			stats.HeldKnownDevices++
 		}
 		if is.behind > 0 {
 			stats.BehindDevices, stats.Behind = stats.BehindDevices+1, append(stats.Behind, describe())
@@ -157,7 +156,7 @@ func (s *Server) stats(_ context.Context, _ *rpc.Conn, request *wire.GatewayStat
 			stats.Asked = append(stats.Asked, describe())
 		}
 	}
-	stats.Sighted = s.sightings.Of(request.Devices)
+	stats.Sighted = s.sightings.of(request.Devices)
 	slices.SortFunc(stats.Behind, func(a, b *wire.ConnectedDevice) int { return cmp.Compare(b.BehindMs, a.BehindMs) })
 	stats.Behind = stats.Behind[:min(len(stats.Behind), int(request.Limit))]
 	return stats, nil

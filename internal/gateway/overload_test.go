@@ -37,10 +37,10 @@ func TestADeviceThatIsBehindGetsNewsWithoutContentAndSlowsNobody(t *testing.T) {
 	})
 }
 
-// crowd joins members to the second gateway, and returns once each has heard of the first save.
-func (c *cluster) crowd(count int) (members []*device) {
+// crowd joins members to a gateway, and returns once each has heard of the first save.
+func (c *cluster) crowd(count, gateway int) (members []*device) {
 	for i := range count {
-		members = append(members, c.join(fmt.Sprint("member", i), wire.Permission_READ, 1))
+		members = append(members, c.join(fmt.Sprint("member", i), wire.Permission_READ, gateway))
 		members[i].hears(1)
 	}
 	return members
@@ -52,7 +52,7 @@ func TestCommitsOnAnyGatewayWaitForAFullLinkAndOtherFoldersDoNot(t *testing.T) {
 		c := startCluster(t, gateway.Limits{})
 		author := c.join("author", wire.Permission_WRITE, 0)
 		author.save(random(10))
-		crowd, full := c.crowd(members), rate.NewLimiter(16<<20, packetBytes)
+		crowd, full := c.crowd(members, 1), rate.NewLimiter(16<<20, packetBytes)
 		elsewhere := c.beside("quiet")
 		other := elsewhere.join("other", wire.Permission_WRITE, 1)
 		for _, member := range crowd {
@@ -84,7 +84,7 @@ func TestFrozenMembersDoNotHoldAFolderForLong(t *testing.T) {
 		c := startCluster(t, gateway.Limits{})
 		author := c.join("author", wire.Permission_WRITE, 0)
 		author.save(random(10))
-		crowd := c.crowd(18)
+		crowd := c.crowd(18, 1)
 		for _, member := range crowd {
 			member.gate.Lock()
 		}
@@ -181,7 +181,7 @@ func TestACrowdFetchesALargeBlockAFewAtATime(t *testing.T) {
 		const members = 24
 		c := startCluster(t, gateway.Limits{})
 		hash := c.join("author", wire.Permission_WRITE, 0).save(random(wire.BlockSize)).Content.BlockHash(0)
-		crowd, full := c.crowd(members), rate.NewLimiter(16<<20, packetBytes)
+		crowd, full := c.crowd(members, 1), rate.NewLimiter(16<<20, packetBytes)
 		fetched := make(chan error, members)
 		for _, member := range crowd {
 			member.cable.speed.Store(full)
@@ -201,43 +201,6 @@ func TestACrowdFetchesALargeBlockAFewAtATime(t *testing.T) {
 			require.NoError(t, <-fetched)
 		}
 		require.Equal(t, 1, c.gateways[1].count("block_reads_total"))
-	})
-}
-
-func TestASmallFileThatWasAnnouncedWithoutItsContentPassesThoseCatchingUp(t *testing.T) {
-	rpctest.Simulate(t, func(t *testing.T) {
-		const members, files, size = 18, 6, 512 << 10
-		c := startCluster(t, gateway.Limits{})
-		author, reader := c.join("author", wire.Permission_WRITE, 0), c.join("reader", wire.Permission_READ, 1)
-		data := random(size)
-		author.save(data)
-		crowd, full := c.crowd(members), rate.NewLimiter(8<<20, packetBytes)
-		var old []wire.Hash
-		for range files {
-			old = append(old, author.save(random(size)).Content.BlockHash(0))
-		}
-		time.Sleep(25 * time.Second)
-		fetched := make(chan error, members*files)
-		for _, member := range crowd {
-			member.cable.speed.Store(full)
-			for _, hash := range old {
-				go func() {
-					_, err := member.Fetch(c.ctx, c.folder, hash, size)
-					fetched <- err
-				}()
-			}
-		}
-		time.Sleep(time.Second)
-		copied := author.create(data)
-		require.NoError(t, author.insist(&wire.CommitRequest{Ops: []*wire.Op{copied}}))
-		reader.hears(files + 2)
-		got, err := reader.Fetch(c.ctx, c.folder, wire.Sum(data), size)
-		require.NoError(t, err)
-		require.Equal(t, data, got)
-		require.Less(t, len(fetched), cap(fetched)/2)
-		for range cap(fetched) {
-			require.NoError(t, <-fetched)
-		}
 	})
 }
 

@@ -30,18 +30,10 @@ func (d *device) requireBlock(data []byte) {
 	require.True(d.cluster.t, bytes.Equal(data, stored))
 }
 
-const spell, perSecond = 6, 100 << 10
-
-func TestAnUploadResumesWithinABlockAtAnyGateway(t *testing.T) { resumeUnder(t, 0) }
-
-func TestAResumedUploadCountsOnceUnderAQuota(t *testing.T) { resumeUnder(t, 3*spell*perSecond) }
-
-func resumeUnder(t *testing.T, quota uint64) {
+func TestAnUploadResumesWithinABlockAtAnyGateway(t *testing.T) {
 	rpctest.Simulate(t, func(t *testing.T) {
+		const spell, perSecond = 6, 100 << 10
 		c := startCluster(t, gateway.Limits{})
-		c.eventually(func() bool {
-			return c.admin.ChangeUsage(c.ctx, &wire.UsageCommand{Folder: c.folder, Quota: &quota}) == nil
-		})
 		d, data := c.join("train", wire.Permission_WRITE, 0), random(3*spell*perSecond)
 		d.cable.speed.Store(rate.NewLimiter(perSecond, packetBytes))
 		arrive := background(t, func(ctx context.Context) {

@@ -24,7 +24,7 @@ import (
 func (c *cluster) blockServers() *blockclient.Client {
 	cluster, err := c.admin.FetchMap(c.ctx)
 	require.NoError(c.t, err)
-	client := blockclient.New(blockclient.Config{Dialer: c.Dialer(identity.Admin, "admin"), Map: func() *wire.ClusterMap { return cluster }, Joins: c.admin.Joins})
+	client := blockclient.New(blockclient.Config{Dialer: c.Dialer(identity.Admin, "admin"), Map: func() *wire.ClusterMap { return cluster }})
 	c.t.Cleanup(client.Close)
 	return client
 }

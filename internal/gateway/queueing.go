@@ -22,7 +22,7 @@ type queueing struct {
 }
 
 func (sh *shard) timeQueue() {
-	for clock.SleepInStep(sh.server.life, queueingCheck) {
+	for clock.Sleep(sh.server.life, queueingCheck) {
 		sh.queue.measure(func() { _ = sh.server.meta.Select(sh.id, nil, nil) }) // It fails only as the events end.
 	}
 }

@@ -53,7 +53,7 @@ func (s *Server) heads(ctx context.Context, c *session, request *wire.HeadsReque
 	} else if len(request.Folders) != 1 || len(request.Blocks)%wire.HashSize != 0 {
 		return nil, rpc.Errorf(rpc.Invalid, "want whole hashes of one folder's blocks")
 	}
-	lacking, err := s.blocks.Inherited(ctx, request.Folders[0], 0, wire.SplitHashes(request.Blocks))
+	lacking, err := s.blocks.Present(ctx, request.Folders[0], 0, wire.SplitHashes(request.Blocks))
 	if err != nil {
 		return nil, err
 	}

@@ -49,14 +49,14 @@ func (s *Server) overQuota() (folders []uint64) {
 	return folders
 }
 
-// admitBlocks fails with a deferral if the blocks may not be stored now.
-func (s *Server) admitBlocks(ctx context.Context, uploads *wire.UsageCommand) error {
-	r := s.roomOf(uploads.Folder)
-	if err := s.checkReserve(ctx, uploads.Folder, r); err != nil || r.unlimited.age() < unlimitedFor {
+// admitBlocks fails with a deferral if the blocks, which have one length each, may not be stored now.
+func (s *Server) admitBlocks(ctx context.Context, folder uint64, hashes []wire.Hash, lengths []uint32) error {
+	r := s.roomOf(folder)
+	if err := s.checkReserve(ctx, folder, r); err != nil || r.unlimited.age() < unlimitedFor {
 		return err
 	}
 	asked := time.Now()
-	reply, err := s.meta.Admit(ctx, uploads)
+	reply, err := s.meta.Admit(ctx, &wire.UsageCommand{Folder: folder, Hashes: wire.JoinHashes(hashes), Lengths: lengths})
 	if reply.GetUnlimited() || rpc.CodeOf(err) == rpc.Invalid { // A server that lacks the call has no quotas.
 		r.unlimited.set(asked)
 		return nil
@@ -96,11 +96,11 @@ func (job *storing) putBlocks(ctx context.Context, blocks []blockclient.Block) (
 	}
 	s, r := job.server, job.server.roomOf(job.folder)
 	if job.ahead || r.wasted.age() < wastefulFor {
-		uploads := &wire.UsageCommand{Folder: job.folder, PiecesOf: job.piecesOf}
-		for _, block := range blocks {
-			uploads.Hashes, uploads.Lengths = append(uploads.Hashes, block.Hash[:]...), append(uploads.Lengths, uint32(len(block.Data)))
+		hashes, lengths := make([]wire.Hash, len(blocks)), make([]uint32, len(blocks))
+		for i, block := range blocks {
+			hashes[i], lengths[i] = block.Hash, uint32(len(block.Data))
 		}
-		err = s.admitBlocks(ctx, uploads)
+		err = s.admitBlocks(ctx, job.folder, hashes, lengths)
 	} else {
 		err = s.checkReserve(ctx, job.folder, r)
 	}

@@ -20,8 +20,6 @@ import (
 
 	"vouch/internal/blocks/blockclient"
 	"vouch/internal/clock"
-	"vouch/internal/gateway/sightings"
-	"vouch/internal/gateway/stopwatch"
 	"vouch/internal/gateway/tracker"
 	"vouch/internal/heap"
 	"vouch/internal/identity"
@@ -67,8 +65,8 @@ type Server struct {
 	neighbours neighbours
 	planning   planning
 	tracker    *tracker.Tracker
-	stopwatch  stopwatch.Stopwatch
-	sightings  *sightings.Log
+	stopwatch  stopwatch
+	sightings  sightings
 	warmups    warmup.Queue
 	renewing   *semaphore.Weighted
 	rooms      sync.Map // A *room for each folder that has stored blocks here.
@@ -98,18 +96,19 @@ func Open(cfg Config) (*Server, error) {
 	}
 	cfg.Limits = cfg.Limits.withDefaults()
 	s := &Server{
-		cfg:       cfg,
-		log:       cmp.Or(cfg.Logger, slog.Default()),
-		meta:      metaclient.New(metaclient.Config{Seeds: cfg.Seeds, Dialer: cfg.Dialer}),
-		cache:     newCache(cmp.Or(cfg.CacheBytes, defaultCacheBytes)),
-		sightings: sightings.New(),
-		load:      newLoad(),
-		renewing:  semaphore.NewWeighted(renewals),
-		shards:    map[uint32]*shard{},
+		cfg:      cfg,
+		log:      cmp.Or(cfg.Logger, slog.Default()),
+		meta:     metaclient.New(metaclient.Config{Seeds: cfg.Seeds, Dialer: cfg.Dialer}),
+		cache:    newCache(cmp.Or(cfg.CacheBytes, defaultCacheBytes)),
+		load:     newLoad(),
+		renewing: semaphore.NewWeighted(renewals),
+		shards:   map[uint32]*shard{},
 	}
 	s.life, s.stop = context.WithCancel(context.Background())
-	s.blocks = blockclient.New(blockclient.Config{Dialer: cfg.Dialer, Map: s.meta.Map, Joins: s.meta.Joins, Registerer: cfg.Registerer})
+	s.blocks = blockclient.New(blockclient.Config{Dialer: cfg.Dialer, Map: s.meta.Map, Registerer: cfg.Registerer})
 	s.roster.devices = map[string][]*device{}
+	s.sightings.untold, s.sightings.told = map[string]*wire.Sighting{}, map[string]*wire.Sighting{}
+	s.neighbours.known = map[string]*neighbour{}
 	s.relay.init(s)
 	s.tracker = s.newTracker()
 	s.metrics = newMetrics(s)
@@ -139,7 +138,6 @@ func (s *Server) Register(mux *rpc.Mux) {
 	wire.GatewayUsage.Handle(mux, serve(s, s.usage))
 	wire.GatewayFolders.Handle(mux, serve(s, s.folders))
 	wire.GatewayTellHeld.Handle(mux, serve(s, s.tellHeld))
-	wire.GatewayLinks.Handle(mux, serve(s, s.links))
 	wire.GatewayDownloads.Handle(mux, serve(s, s.tellDownloads))
 	wire.GatewayReport.Handle(mux, serve(s, s.report))
 	wire.GatewayRenew.Handle(mux, serve(s, s.renew))
@@ -155,7 +153,6 @@ func (s *Server) Register(mux *rpc.Mux) {
 	wire.GatewaySupply.Handle(mux, s.supplyPeer)
 	wire.GatewayWant.Handle(mux, s.restore)
 	wire.GatewayObserve.Handle(mux, s.stats)
-	wire.GatewayBraked.Handle(mux, s.askBraked)
 	s.registerSiteCalls(mux)
 	tunnel.Offer(mux, s.cfg.Dialer, s.meta.Map)
 }
@@ -168,7 +165,7 @@ func (s *Server) Run(ctx context.Context) error {
 	s.workers.Go(s.measure)
 	s.workers.Go(func() { s.meta.Witness(s.life) })
 	s.workers.Go(s.askLags)
-	s.workers.Go(func() { s.sightings.Report(s.life, s.meta, s.sightAll) })
+	s.workers.Go(s.reportSightings)
 	s.workers.Go(func() { s.cache.expire(s.life) })
 	s.workers.Go(func() { heap.TrimWhenQuiet(s.life) })
 	s.watchControl()
@@ -201,7 +198,7 @@ func (s *Server) adoptMap(m *wire.ClusterMap) bool {
 		draining = draining || server.Name == s.cfg.Name && server.State == wire.Server_DRAINING
 	}
 	s.relay.setPeers(others)
-	s.neighbours.Set(s.life, s.cfg.Dialer, others, s.tellSilence)
+	s.setNeighbours(others)
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for _, id := range metaclient.Shards(m) {

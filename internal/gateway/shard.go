@@ -32,8 +32,6 @@ type shard struct {
 	failed  atomic.Bool   // Stale here, and another gateway would do better.
 	wake    chan struct{} // Holds a token while doubtful is not empty.
 
-	takesJoins atomic.Bool // As its last answer about any said.
-
 	mu       sync.Mutex // Also guards the feeds and their subscriptions.
 	feeds    map[uint64]*feed
 	doubtful map[*feed]struct{} // Feeds that may have missed a commit, or have ended.

@@ -96,7 +96,7 @@ func (sub *subscription) sendPage(page *wire.Update) {
 		}
 	}
 	sub.send(page)
-	c.progress.noteReturn()
+	c.progress.settled.Store(false)
 	c.sent(s.load.deliveries, from, updateBytes+page.SizeVT())
 	s.metrics.deliveries.Add(float64(len(page.Revisions)))
 }
@@ -198,7 +198,7 @@ func (sub *subscription) readLog(after *wire.Cursor) (*wire.LogReply, error) {
 		return nil, err
 	}
 	defer c.server.load.logs.Release(1)
-	return c.server.meta.Log(ctx, &wire.LogRequest{Folder: sub.feed.folder, After: after, MaySkip: true})
+	return c.server.meta.Log(ctx, &wire.LogRequest{Folder: sub.feed.folder, After: after})
 }
 
 // answer sends a page that was read when the feed had reached headBefore.

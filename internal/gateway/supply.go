@@ -102,15 +102,12 @@ func (s *Server) supplyPeer(ctx context.Context, _ *rpc.Conn, request *wire.GetB
 // restore stores again whichever lost blocks the cache or a member here has.
 func (s *Server) restore(ctx context.Context, _ *rpc.Conn, wanted *wire.Wanted) (*wire.Empty, error) {
 	for _, hash := range wire.SplitHashes(wanted.Hashes) {
-		data := s.atHand(ctx, wanted.Folder, hash)
-		if data == nil { // Members have a segment only within its block.
-			joins, _ := s.meta.Joins(ctx, wanted.Folder, []wire.Hash{hash}) // The block server asks again.
-			for ; data == nil && len(joins) > 0; joins = joins[1:] {
-				data = joins[0].Cut(s.atHand(ctx, wanted.Folder, wire.Hash(joins[0].Hash)), hash)
+		data, err := blockcodec.Decode(s.cache.get(blockKey{folder: wanted.Folder, hash: hash}), nil)
+		if err != nil {
+			block, _ := s.askMembers(ctx, &wire.GetBlockRequest{Folder: wanted.Folder, Hash: hash[:]})
+			if data, err = blockcodec.Decode(block, nil); err != nil {
+				continue
 			}
-		}
-		if data == nil {
-			continue
 		}
 		epoch, err := s.meta.Epoch(ctx, wire.ShardOf(wanted.Folder))
 		if err == nil {
@@ -122,14 +119,4 @@ func (s *Server) restore(ctx context.Context, _ *rpc.Conn, wanted *wire.Wanted) 
 		s.log.Info("restored a lost block", "folder", wanted.Folder, "block", hash)
 	}
 	return &wire.Empty{}, nil
-}
-
-// atHand returns a block's bytes from the cache or a member here, or nil.
-func (s *Server) atHand(ctx context.Context, folder uint64, hash wire.Hash) []byte {
-	data, err := blockcodec.Decode(s.cache.get(blockKey{folder: folder, hash: hash}), nil)
-	if err != nil {
-		block, _ := s.askMembers(ctx, &wire.GetBlockRequest{Folder: folder, Hash: hash[:]})
-		data, _ = blockcodec.Decode(block, nil)
-	}
-	return data
 }

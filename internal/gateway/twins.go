@@ -27,7 +27,7 @@ func (s *Server) refuseTwin(ctx context.Context, c *session, hello *wire.HelloRe
 	}
 	ctx, cancel := context.WithTimeout(ctx, twinPatience+twinPatience/2)
 	defer cancel()
-	request, others := &wire.TwinRequest{Device: c.device.peer.Name, Key: c.device.peer.Key, Instance: hello.Instance}, s.neighbours.Answering()
+	request, others := &wire.TwinRequest{Device: c.device.peer.Name, Key: c.device.peer.Key, Instance: hello.Instance}, s.neighbours.answering()
 	replies := make(chan *wire.TwinReply, len(others))
 	for _, other := range others {
 		go func() {

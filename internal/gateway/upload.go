@@ -10,7 +10,6 @@ import (
 
 	"vouch/internal/blockcodec"
 	"vouch/internal/blocks/blockclient"
-	"vouch/internal/gateway/appends"
 	"vouch/internal/gateway/window"
 	"vouch/internal/rpc"
 	"vouch/internal/wire"
@@ -28,11 +27,7 @@ func (s *Server) missing(ctx context.Context, c *session, request *wire.MissingR
 	if err != nil {
 		return nil, err
 	}
-	uploads := &wire.UsageCommand{Folder: folder, Hashes: request.Later, Lengths: request.LaterLengths}
-	if !request.ArePieces {
-		uploads.Hashes, uploads.Lengths = slices.Concat(request.Hashes, request.Later), slices.Concat(lengths, request.LaterLengths)
-	}
-	if err := s.admitBlocks(ctx, uploads); err != nil {
+	if err := s.admitBlocks(ctx, folder, slices.Concat(hashes, wire.SplitHashes(request.Later)), slices.Concat(lengths, request.LaterLengths)); err != nil {
 		return nil, err
 	}
 	var e evidence
@@ -69,7 +64,7 @@ func (s *Server) put(ctx context.Context, c *session, request *wire.PutBlockRequ
 		return nil, err
 	}
 	lengths := map[wire.Hash]int{}
-	baseless, err := s.store(ctx, &storing{folder: folder, epoch: sh.epoch.Load(), lengths: lengths, ahead: true, piecesOf: request.PiecesOf}, request.Blocks)
+	baseless, err := s.store(ctx, &storing{folder: folder, epoch: sh.epoch.Load(), lengths: lengths, ahead: true}, request.Blocks)
 	if err != nil {
 		return nil, err
 	}
@@ -86,7 +81,7 @@ func (s *Server) put(ctx context.Context, c *session, request *wire.PutBlockRequ
 	if request.Upload != 0 && len(hashes) == 1 && (request.Index > 0 || lengths[hashes[0]] > wire.MaxInlineBlockBytes) {
 		s.announce(&wire.Incoming{
 			Folder: folder, Upload: request.Upload, Index: request.Index,
-			Hash: hashes[0][:], Size: uint32(lengths[hashes[0]]), Device: c.device.peer.Name, Compressed: request.Blocks[0].Compressed,
+			Hash: hashes[0][:], Size: uint32(lengths[hashes[0]]), Device: c.device.peer.Name,
 		})
 	}
 	return &wire.Empty{}, nil
@@ -114,8 +109,6 @@ type storing struct {
 	ahead         bool                       // Of a commit.
 	again         bool                       // They have been stored under an earlier epoch.
 	checked       func(baseless []wire.Hash) // If set, hears once all the blocks have been checked, before the last are stored.
-	piecesOf      []byte                     // As in PutBlockRequest.
-	appends       *appends.Commit            // Nil unless blocks may be stored as segments.
 
 	mu        sync.Mutex
 	lengths   map[wire.Hash]int
@@ -195,7 +188,7 @@ func (job *storing) storeBatch(ctx context.Context, blocks []*wire.Block) error 
 	s, bytes := job.server, 0
 	var plain []blockclient.Block
 	for _, block := range blocks {
-		data, base, err := job.decode(ctx, block)
+		data, err := job.decode(ctx, block)
 		if err != nil {
 			return err
 		}
@@ -203,9 +196,8 @@ func (job *storing) storeBatch(ctx context.Context, blocks []*wire.Block) error 
 			continue
 		}
 		key := blockKey{folder: job.folder, hash: wire.Hash(block.Hash)}
-		s.cache.looks.Note(key.hash, data)
-		stored := job.appends.Shorten(ctx, blockclient.Decoded(block, data), base)
-		plain, bytes = append(plain, stored), bytes+len(stored.Data)
+		s.cache.looks.note(key.hash, data)
+		plain, bytes = append(plain, blockclient.Decoded(block, data)), bytes+len(data)
 		if len(block.Data) <= wire.MaxInlineBlockBytes && !job.spliced {
 			if len(block.Data) < rpc.RequestBytes(ctx)*3/4 {
 				block = block.CloneVT() // Or the cache would keep much more of the request alive than it counts.
@@ -227,15 +219,15 @@ func (job *storing) storeBatch(ctx context.Context, blocks []*wire.Block) error 
 }
 
 // decode returns nil for a patch that the device has to replace with the whole block.
-func (job *storing) decode(ctx context.Context, block *wire.Block) (data []byte, base blockclient.Block, err error) {
+func (job *storing) decode(ctx context.Context, block *wire.Block) (data []byte, err error) {
 	hash := wire.Hash(block.Hash)
+	var base []byte
 	if block.Patch != nil {
-		base.Hash = wire.Hash(block.Patch.Base)
-		base.Data, err = job.server.readPlain(ctx, job.folder, base.Hash)
+		base, err = job.server.readPlain(ctx, job.folder, wire.Hash(block.Patch.Base))
 	}
 	if err == nil {
-		if data, err = blockcodec.Decode(block, base.Data); err != nil {
-			return nil, base, rpc.Errorf(rpc.Corrupt, "%v", err)
+		if data, err = blockcodec.Decode(block, base); err != nil {
+			return nil, rpc.Errorf(rpc.Corrupt, "%v", err)
 		}
 	}
 	job.mu.Lock()
@@ -244,10 +236,10 @@ func (job *storing) decode(ctx context.Context, block *wire.Block) (data []byte,
 	switch {
 	case err != nil:
 		job.baseless = append(job.baseless, hash)
-		return nil, base, nil
+		return nil, nil
 	case len(data) == 0, known && len(data) != want:
-		return nil, base, rpc.Errorf(rpc.Invalid, "block %s has %d bytes, which does not fit its file's size", hash, len(data))
+		return nil, rpc.Errorf(rpc.Invalid, "block %s has %d bytes, which does not fit its file's size", hash, len(data))
 	}
 	job.lengths[hash] = len(data)
-	return data, base, nil
+	return data, nil
 }

@@ -7,8 +7,6 @@ import (
 	"runtime/debug"
 	"runtime/metrics"
 	"time"
-
-	"vouch/internal/clock"
 )
 
 const (
@@ -16,9 +14,6 @@ const (
 	// Less waste than this is not worth a collection.
 	leastWaste = 2 << 20
 )
-
-// SharesProgram is set at the start by one of many processes of a program, to which giving back its pages is no use.
-var SharesProgram bool
 
 // usage is the heap at one moment, in bytes.
 type usage struct {
@@ -41,14 +36,19 @@ func worthTrimming(trimmed, before, now usage) bool {
 
 // TrimWhenQuiet gives memory back to the system after each busy spell, until ctx ends.
 func TrimWhenQuiet(ctx context.Context) {
+	ticks := time.NewTicker(interval)
+	defer ticks.Stop()
 	var trimmed, before usage
-	for clock.Tick(ctx, interval) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticks.C:
+		}
 		now := measure()
 		if worthTrimming(trimmed, before, now) {
 			debug.FreeOSMemory()
-			if !SharesProgram {
-				releaseProgram()
-			}
+			releaseProgram()
 			trimmed = now
 		}
 		before = now

@@ -19,8 +19,6 @@ const (
 	bulkLanes     = 4
 	bulkIdle      = 10 * time.Second
 	bulkKeepAlive = 3 * time.Second // The main connection is the one that notices a dead gateway.
-	// inOrderQueue allows for the downloads that acknowledgments wait behind.
-	inOrderQueue = 40 * time.Millisecond
 )
 
 // bulkPool holds connections for large transfers, only while they are in use.
@@ -56,7 +54,7 @@ func (c cargo) lane(lanes []lane) *lane {
 
 func leastBusy(lanes []lane) *lane {
 	best := &lanes[0]
-	for i := range bulkLanes {
+	for i := range lanes {
 		if lanes[i].busy < best.busy {
 			best = &lanes[i]
 		}
@@ -64,25 +62,17 @@ func leastBusy(lanes []lane) *lane {
 	return best
 }
 
-type inOrderKey struct{}
-
-// InOrder gives the uploads under the returned context one connection of their own, which keeps the link's queue short.
-func InOrder(ctx context.Context) context.Context { return context.WithValue(ctx, inOrderKey{}, true) }
-
 // transfer makes a call that moves content.
 func transfer[Request, Reply any](ctx context.Context, n *connection, load cargo, method rpc.Call[Request, Reply], request *Request) (*Reply, error) {
 	if n.narrow.Load() {
 		return transferApart(ctx, n, load, method, request)
 	}
-	choose := leastBusy
-	if ctx.Value(inOrderKey{}) != nil {
-		choose = func(lanes []lane) *lane { return &lanes[bulkLanes] }
-	} else if load.small() {
+	if load.small() {
 		n.sending.Add(int64(load.up))
 		defer n.sending.Add(-int64(load.up))
 		return method.Do(ctx, n.Conn, request)
 	}
-	taken := n.bulk.take(n, choose)
+	taken := n.bulk.take(n, leastBusy)
 	defer n.bulk.release(taken)
 	return method.Do(ctx, taken.client, request)
 }
@@ -94,11 +84,8 @@ func (p *bulkPool) take(n *connection, choose func([]lane) *lane) *lane {
 	if p.lanes == nil {
 		dialer := n.client.cfg.Dialer
 		dialer.KeepAlive, dialer.OnSilence, dialer.OnMidFrame = bulkKeepAlive, nil, nil
-		lanes := make([]lane, bulkLanes+1)
+		lanes := make([]lane, bulkLanes)
 		for i := range lanes {
-			if i == bulkLanes {
-				dialer.Queue = inOrderQueue
-			}
 			lanes[i].client = dialer.Client(n.address, identity.Gateway, nil)
 		}
 		p.lanes, p.idle = lanes, time.AfterFunc(bulkIdle, p.closeIfIdle)

@@ -120,13 +120,13 @@ func (c *Client) disconnected(why error) {
 	c.arrange()
 }
 
-// gatewaysExcept lists known gateways in random order, which spreads the fleet. Those in the same zone, and homes that are avoided, come last.
+// gatewaysExcept lists known gateways in random order, which spreads the fleet. Homes that are avoided come last.
 func (c *Client) gatewaysExcept(address string) []string {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	var likely, doubted []string
 	for _, a := range shuffled(slices.Clone(c.gateways)) {
-		if h := c.homes[a]; a != address && (h != nil && h.pause != nil || c.zones.shared(a, address)) {
+		if h := c.homes[a]; a != address && h != nil && h.pause != nil {
 			doubted = append(doubted, a)
 		} else if a != address {
 			likely = append(likely, a)

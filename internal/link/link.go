@@ -37,8 +37,6 @@ type Config struct {
 	Clock    clock.Clock // The one that dates the ops, if any does.
 	// Instance, if set, is random. Gateways let in one instance of a device at a time.
 	Instance uint64
-	// ShareHost is as in wire.HelloRequest.
-	ShareHost uint64
 
 	// OnStatus hears of each connection, disconnection and failed attempt.
 	OnStatus func(Status)
@@ -57,8 +55,6 @@ type Config struct {
 	Await func(context.Context, *wire.AwaitRequest) (*wire.AwaitReply, error)
 	// Lag, if set, says what the device has heard of and does not show yet. It may run at any time.
 	Lag func() *wire.Lag
-	// Braked, if set, says what waits behind the brake in a folder. It may run at any time.
-	Braked func(folder uint64) *wire.BrakedFiles
 	// Restrictions, if set, returns those of the last welcome, in this run or an earlier one. It may run at any time.
 	Restrictions func() *wire.SignedRestrictions
 }
@@ -75,7 +71,6 @@ type Client struct {
 	connected     chan struct{}    // Closed when current is set; nil if nobody waits.
 	problem       error
 	gateways      []string
-	zones         zones
 	subscriptions map[uint64]*subscription
 	inbox         inbox
 	pace          pace
@@ -161,7 +156,6 @@ func init() {
 	wire.DeviceAwait.Handle(mux, await)
 	wire.DeviceEcho.Handle(mux, echo)
 	wire.DeviceLag.Handle(mux, lag)
-	wire.DeviceBraked.Handle(mux, braked)
 	wire.DeviceRestrictions.Handle(mux, restrictions)
 	warmup.Answer(mux)
 }
@@ -203,13 +197,6 @@ func lag(ctx context.Context, conn *rpc.Conn, _ *wire.Empty) (*wire.Lag, error) 
 func await(ctx context.Context, conn *rpc.Conn, request *wire.AwaitRequest) (*wire.AwaitReply, error) {
 	if n, ok := conn.Session.Load().(*connection); ok && n.client.cfg.Await != nil {
 		return n.client.cfg.Await(ctx, request)
-	}
-	return nil, rpc.Errorf(rpc.NotFound, "this device shows no files")
-}
-
-func braked(_ context.Context, conn *rpc.Conn, request *wire.BrakedRequest) (*wire.BrakedFiles, error) {
-	if n, ok := conn.Session.Load().(*connection); ok && n.client.cfg.Braked != nil {
-		return n.client.cfg.Braked(request.Folder), nil
 	}
 	return nil, rpc.Errorf(rpc.NotFound, "this device shows no files")
 }

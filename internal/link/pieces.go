@@ -20,6 +20,7 @@ import (
 // That doubles what the servers store, so it is no answer to servers that are slow.
 
 const (
+	pieceBytes   = wire.BlockSize / splice.MaxSources
 	piecesAtOnce = 2
 	// slowPut is how long a block must have been on its way for its loss to matter. A link that carries one faster needs no pieces.
 	slowPut = 3 * time.Second
@@ -41,7 +42,7 @@ func (r *resuming) isOn() bool {
 
 // Put stores blocks ahead of their commit.
 func (c *Client) Put(ctx context.Context, request *wire.PutBlockRequest) error {
-	if len(request.Blocks) == 1 && request.Blocks[0].Patch == nil && len(request.Blocks[0].Data) > piecesAtOnce*wire.PieceBytes {
+	if len(request.Blocks) == 1 && request.Blocks[0].Patch == nil && len(request.Blocks[0].Data) > piecesAtOnce*pieceBytes {
 		if !c.resuming.isOn() {
 			if err := c.putWhole(ctx, request, true); err != errCutShort { //nolint:errorlint // It is never wrapped.
 				return err
@@ -52,7 +53,7 @@ func (c *Client) Put(ctx context.Context, request *wire.PutBlockRequest) error {
 			return err
 		}
 	}
-	return c.putWhole(ctx, request, false) // The gateway may be of an earlier release.
+	return c.putWhole(ctx, request, false) // The gateway may be of an earlier release, or a quota have no room for pieces.
 }
 
 func (c *Client) putWhole(ctx context.Context, request *wire.PutBlockRequest, givesUp bool) error {
@@ -78,9 +79,8 @@ func (c *Client) putInPieces(ctx context.Context, request *wire.PutBlockRequest)
 	c.resuming.turn.Lock()
 	defer c.resuming.turn.Unlock()
 	began := time.Now()
-	joined, pieces := &wire.Splice{Hash: request.Blocks[0].Hash}, map[wire.Hash][]byte{}
-	question := &wire.MissingRequest{Folder: request.Folder, Later: joined.Hash, LaterLengths: []uint32{uint32(len(data))}, ArePieces: true}
-	for piece := range slices.Chunk(data, wire.PieceBytes) {
+	joined, question, pieces := &wire.Splice{Hash: request.Blocks[0].Hash}, &wire.MissingRequest{Folder: request.Folder}, map[wire.Hash][]byte{}
+	for piece := range slices.Chunk(data, pieceBytes) {
 		hash := wire.Sum(piece)
 		joined.Sources = append(joined.Sources, &wire.SpliceSource{Hash: hash[:]})
 		joined.Stretches = append(joined.Stretches, &wire.Stretch{Source: uint32(len(joined.Sources)), Length: uint32(len(piece))})
@@ -95,9 +95,7 @@ func (c *Client) putInPieces(ctx context.Context, request *wire.PutBlockRequest)
 	puts, putting := errgroup.WithContext(ctx)
 	puts.SetLimit(piecesAtOnce)
 	for _, hash := range wire.SplitHashes(missing.Hashes) {
-		puts.Go(func() error {
-			return c.putPiece(putting, &wire.PutBlockRequest{Folder: request.Folder, Blocks: []*wire.Block{blockcodec.Encode(hash, pieces[hash])}, PiecesOf: joined.Hash})
-		})
+		puts.Go(func() error { return c.putPiece(putting, request.Folder, blockcodec.Encode(hash, pieces[hash])) })
 	}
 	if err := puts.Wait(); err != nil {
 		return err
@@ -109,9 +107,9 @@ func (c *Client) putInPieces(ctx context.Context, request *wire.PutBlockRequest)
 }
 
 // putPiece goes the way of a whole block, so that it keeps nothing small waiting.
-func (c *Client) putPiece(ctx context.Context, piece *wire.PutBlockRequest) error {
-	_, err := retry(ctx, c, piece.Folder, func(n *connection) (*wire.Empty, error) {
-		reply, err := transfer(ctx, n, cargo{up: wire.BlockSize}, wire.GatewayPut, piece)
+func (c *Client) putPiece(ctx context.Context, folder uint64, piece *wire.Block) error {
+	_, err := retry(ctx, c, folder, func(n *connection) (*wire.Empty, error) {
+		reply, err := transfer(ctx, n, cargo{up: wire.BlockSize}, wire.GatewayPut, &wire.PutBlockRequest{Folder: folder, Blocks: []*wire.Block{piece}})
 		if rpc.IsDrop(err) {
 			c.resuming.lostAt.Store(new(time.Now()))
 		}

@@ -27,7 +27,7 @@ func (n *connection) tellListening() {
 
 func (n *connection) describePlace(hello *wire.HelloRequest) {
 	hello.Address, _, _ = net.SplitHostPort(n.LocalAddr().String()) // Without one, only an assignment gives it a site.
-	hello.Listening, hello.ShareHost = textOf(n.client.listening.Load()), n.client.cfg.ShareHost
+	hello.Listening = textOf(n.client.listening.Load())
 	n.listening.Store(hello.Listening)
 }
 

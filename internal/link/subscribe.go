@@ -144,7 +144,6 @@ func (c *Client) applyWelcome() {
 	}
 	c.current.welcome = nil
 	c.gateways = slices.Compact(slices.Sorted(slices.Values(slices.Concat(c.cfg.Gateways, welcome.Gateways))))
-	c.zones = zonesOf(welcome.Listed)
 	confirmGateways(c.cfg.Dialer.Credentials, welcome)
 	c.current.noteRotation(welcome)
 	c.restored = c.current.terms.restored

@@ -7,6 +7,7 @@ import (
 	"vouch/internal/meta/control"
 	"vouch/internal/meta/formats"
 	"vouch/internal/meta/kv"
+	"vouch/internal/meta/metaclient"
 	"vouch/internal/rpc"
 	"vouch/internal/wire"
 )
@@ -19,7 +20,6 @@ const (
 
 func (s *Server) registerPeopleCalls(mux *rpc.Mux) {
 	s.registerSignInCalls(mux)
-	s.registerWebCalls(mux)
 	wire.MetaChangeAccess.Handle(mux, s.changeAccess)
 	wire.MetaListParties.Handle(mux, controlRead(s, control.Parties))
 	wire.MetaParty.Handle(mux, controlRead(s, control.Party))
@@ -34,7 +34,13 @@ func (s *Server) changeAccess(ctx context.Context, conn *rpc.Conn, change *wire.
 }
 
 func (s *Server) decideAboutPeople(ctx context.Context, conn *rpc.Conn, command *wire.ControlCommand) (*wire.Empty, error) {
-	return &wire.Empty{}, s.decideFrom(ctx, conn, formats.People, "that cannot be done", command)
+	if _, err := readControl(ctx, s, control.StoredFormat); err != nil { // Only the leader knows the format.
+		return nil, err
+	} else if s.controlFormat() < formats.People {
+		return nil, metaclient.ErrNoPeople
+	}
+	_, err := s.decide(ctx, conn, command)
+	return &wire.Empty{}, err
 }
 
 // lapseAccess returns the leader's chore of ending grants and forgetting nodes.

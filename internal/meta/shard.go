@@ -5,7 +5,6 @@ import (
 	"slices"
 	"sync"
 
-	"vouch/internal/clock"
 	"vouch/internal/meta/folder"
 	"vouch/internal/meta/formats"
 	"vouch/internal/meta/history"
@@ -154,11 +153,7 @@ func (m *shardMachine) Leading(leading bool) {
 		m.reign.renew()
 		var term context.Context
 		term, m.resign = context.WithCancel(context.Background())
-		go func() {
-			for clock.SleepInStep(term, heartbeatInterval) {
-				m.heartbeat(term)
-			}
-		}()
+		go func() { _ = every(term, heartbeatInterval, m.heartbeat) }()
 		go m.lapseLocks(term)
 	}
 }

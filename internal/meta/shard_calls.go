@@ -18,7 +18,6 @@ func (s *Server) registerShardCalls(mux *rpc.Mux) {
 	wire.MetaSnapshot.Handle(mux, folderRead(s, folder.Snapshot))
 	wire.MetaHistory.Handle(mux, folderRead(s, folder.History))
 	wire.MetaFind.Handle(mux, folderRead(s, folder.Find))
-	wire.MetaJoins.Handle(mux, folderRead(s, folder.Joins))
 	wire.MetaWitness.Handle(mux, s.witness)
 	wire.MetaRewind.Handle(mux, s.rewind)
 	s.registerBrakeCalls(mux)

@@ -41,14 +41,11 @@ func (s *Server) registerUsageCalls(mux *rpc.Mux) {
 // admitUploads writes to the log only for blocks that fit and are new.
 func (s *Server) admitUploads(ctx context.Context, _ *rpc.Conn, request *wire.UsageCommand) (*wire.AdmitReply, error) {
 	command := &wire.UsageCommand{Folder: request.Folder, Hashes: request.Hashes, Lengths: request.Lengths}
-	if s.commandFormat(wire.ShardOf(command.Folder)) >= formats.Pieces {
-		command.PiecesOf = request.PiecesOf
-	}
 	admission, err := readShard(ctx, s, wire.ShardOf(command.Folder), func(r kv.Reader) (folder.Admission, error) { return folder.Admit(r, command) })
 	if err == nil {
 		err = admission.Deferral.Err()
 	}
-	if err == nil && (len(admission.New) > 0 || admission.Paying != nil) {
+	if err == nil && len(admission.New) > 0 {
 		err = s.changeUsage(ctx, command)
 	}
 	return &wire.AdmitReply{Unlimited: admission.Unlimited}, err

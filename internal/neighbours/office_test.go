@@ -15,10 +15,8 @@ import (
 
 	"github.com/stretchr/testify/assert"
 
-	"vouch/internal/blocktree"
 	"vouch/internal/clock"
 	"vouch/internal/identity"
-	"vouch/internal/pacer"
 	"vouch/internal/rpc"
 	"vouch/internal/rpc/rpctest"
 	"vouch/internal/sim/fleet/liar"
@@ -69,7 +67,7 @@ func inOffice(t *testing.T, devices int, scenario func(*testing.T, *office)) {
 			d := &device{office: o, name: fmt.Sprint("dev", i)}
 			d.dialer = o.trust.Dialer(identity.Device, d.name)
 			host := Host{Store: d, Giving: d.liar.Giving, Dial: rpctest.Dial, Listen: func(string) (net.Listener, error) { return rpctest.Listen(t), nil }}
-			d.Member = New(Config{Host: host, Credentials: d.dialer.Credentials, Gateway: d, Meters: d, Window: new(pacer.Window), Logger: slog.New(slog.DiscardHandler)})
+			d.Member = New(Config{Host: host, Credentials: d.dialer.Credentials, Gateway: d, Meters: d, Logger: slog.New(slog.DiscardHandler)})
 			ctx, cancel := context.WithCancel(t.Context())
 			go d.Run(ctx)
 			d.stop = func() { cancel(); d.Offline() }
@@ -93,15 +91,12 @@ func (d *device) Listening(address string) {
 	}
 }
 
-func (d *device) sources() (all []*wire.Source) {
+func (d *device) Sources(context.Context, *wire.SourcesRequest) (*wire.Sources, error) {
+	var all []*wire.Source
 	for _, other := range d.devices {
 		all = append(all, other.source())
 	}
-	return all
-}
-
-func (d *device) Sources(context.Context, *wire.SourcesRequest) (*wire.Sources, error) {
-	return &wire.Sources{All: swarm.Neighbours(d.name, d.sources()), Members: uint32(len(d.devices))}, nil
+	return &wire.Sources{All: swarm.Nearest(d.name, all, swarm.Degree), Members: uint32(len(all))}, nil
 }
 
 func (d *device) Seek(_ context.Context, request *wire.SeekRequest) (*wire.Sources, error) {
@@ -109,7 +104,7 @@ func (d *device) Seek(_ context.Context, request *wire.SeekRequest) (*wire.Sourc
 	d.office.mu.Lock()
 	defer d.office.mu.Unlock()
 	request.Asker = d.source()
-	return d.ledger.Seek(time.Now(), request, d.sources()), nil
+	return d.ledger.Seek(time.Now(), request), nil
 }
 
 func (d *device) CheckMember(ctx context.Context, request *wire.MemberRequest) (*wire.MemberReply, error) {
@@ -138,28 +133,19 @@ func (d *device) Give(ctx context.Context, _ int) error {
 	return ctx.Err()
 }
 
-func (d *device) Take(_ context.Context, bytes int) error {
-	d.fromSite.Add(int64(bytes))
-	return nil
-}
+func (d *device) Limited() (up, down bool)            { return d.limited.Load(), false }
+func (d *device) Received() (servers, site int64)     { return 0, d.fromSite.Load() }
+func (d *device) Keep(key wire.BlockKey, data []byte) { d.blocks.Store(key, NewBlock(key, data)) }
+func (d *device) Has(key wire.BlockKey) bool          { return d.Open(key) != nil }
 
-func (d *device) Limited() (up, down bool)        { return d.limited.Load(), false }
-func (d *device) Received() (servers, site int64) { return 0, d.fromSite.Load() }
-func (d *device) Keep(key wire.BlockKey, data []byte) {
-	d.blocks.Store(key, blocktree.Whole(key.Hash, data))
-}
-func (d *device) Has(key wire.BlockKey) bool { return d.Open(key) != nil }
-
-func (d *device) Open(key wire.BlockKey) *blocktree.Partial {
+func (d *device) Open(key wire.BlockKey) *Block {
 	held, _ := d.blocks.Load(key)
-	block, _ := held.(*blocktree.Partial)
+	block, _ := held.(*Block)
 	return block
 }
 
-func newBlock() *wire.Block { return blockOf(blockBytes) }
-
-func blockOf(bytes int) *wire.Block {
-	data := make([]byte, bytes)
+func newBlock() *wire.Block {
+	data := make([]byte, blockBytes)
 	copy(data, fmt.Sprint(rand.Uint64()))
 	hash := wire.Sum(data)
 	return &wire.Block{Hash: hash[:], Data: data}
@@ -171,16 +157,17 @@ func (d *device) ask(block *wire.Block, patchBytes int) *wire.Block {
 	if patchBytes > 0 {
 		request.Base = block.Hash
 	}
-	got, err := d.Get(d.t.Context(), pacer.Job{
+	got, err := d.Get(d.t.Context(), Fetch{
 		Request: request,
-		Get: func(_ context.Context, request *wire.GetBlockRequest) (*wire.Block, error) {
+		Took:    func(_ context.Context, bytes int) error { d.fromSite.Add(int64(bytes)); return nil },
+		Servers: func(_ context.Context, request *wire.GetBlockRequest) (*wire.Block, error) {
 			if time.Sleep(3 * roundTrip); request.Base != nil {
 				return &wire.Block{Hash: block.Hash, Data: make([]byte, patchBytes), Patch: &wire.Patch{}}, nil
 			}
 			d.fetched.Add(1)
 			return block, nil
 		},
-	}, func() func() { return func() {} })
+	})
 	assert.NoError(d.t, err)
 	return got
 }

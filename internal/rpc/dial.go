@@ -28,8 +28,6 @@ type Dialer struct {
 	Network func(ctx context.Context, address string) (net.Conn, error)
 	// Proxied reaches gateways through the proxy that the environment names.
 	Proxied bool
-	// Queue, if set, is about the longest that what is sent, and its acknowledgment, may wait on their way.
-	Queue time.Duration
 	// KeepAlive is the watchdog's tick. Two silent ticks prompt a ping (one,
 	// during a call), and a third ends the connection. Zero means one second.
 	KeepAlive time.Duration
@@ -52,8 +50,6 @@ func (d Dialer) Dial(ctx context.Context, address string, role identity.Role, mu
 	raw, err := d.reach(ctx, address, role)
 	if err != nil {
 		return nil, Errorf(Unavailable, "reach the %s server at %s: %v", role, address, err)
-	} else if d.Queue > 0 {
-		raw = short(raw, d.Queue)
 	}
 	conn, err := handshake(ctx, tls.Client(&socket{Conn: raw}, configure(d.Credentials.ClientTLS(role))), d.Credentials, mux)
 	if err != nil {

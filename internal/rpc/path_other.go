@@ -13,5 +13,3 @@ func pathOf(net.Conn) Path { return Path{} }
 func widen(syscall.RawConn) error { return nil }
 
 func keepWindow(net.Conn) bool { return false }
-
-func unacknowledged(net.Conn) int { return 0 }

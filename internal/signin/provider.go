@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"net"
 	"net/http"
 	"net/url"
@@ -77,32 +76,19 @@ func (p provider) identify(ctx context.Context, tokens *oauth2.Token, nonce stri
 	case (len(token.Audience) > 1 || claims["azp"] != nil) && claims["azp"] != p.ClientId:
 		return "", nil, errors.New("the token has another party among its audience, and was not made for this one")
 	}
-	// By the standard, an ID token need have neither the name nor whether it is verified.
-	if _, err := nameIn(claims, cmp.Or(p.UserClaim, DefaultClaim)); err != nil && p.found.UserInfoEndpoint() != "" {
-		var more map[string]any
+	claim := cmp.Or(p.UserClaim, DefaultClaim)
+	if claims[claim] == nil && p.found.UserInfoEndpoint() != "" { // By the standard, an ID token need not have it.
 		info, err := p.found.UserInfo(ctx, oauth2.StaticTokenSource(tokens))
 		if err != nil {
 			return "", nil, err
 		} else if info.Subject != token.Subject {
 			return "", nil, errors.New("the provider described another subject than the token's")
-		} else if err := info.Claims(&more); err != nil {
+		} else if err := info.Claims(&claims); err != nil {
 			return "", nil, err
 		}
-		addClaims(claims, more)
 	}
 	name, err = nameIn(claims, p.UserClaim)
 	return name, &wire.Account{Issuer: p.Issuer, ClientId: p.ClientId, Subject: token.Subject}, err
-}
-
-// addClaims takes an address and its verification from one source, so that neither vouches for the other's.
-func addClaims(claims, more map[string]any) {
-	source := claims
-	if more["email"] != nil {
-		source = more
-	}
-	verified := source["email_verified"]
-	maps.Copy(claims, more)
-	claims["email_verified"] = verified
 }
 
 // nameIn takes an e-mail address only if the provider vouches for it, since many let people type their own.

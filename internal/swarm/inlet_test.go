@@ -2,7 +2,6 @@ package swarm
 
 import (
 	"fmt"
-	"math"
 	"slices"
 	"testing"
 	"time"
@@ -19,7 +18,7 @@ type site struct {
 }
 
 func (s *site) goes(block int, turn wire.SeekRequest_Turn) bool {
-	answer := s.Seek(s.now, &wire.SeekRequest{Folder: uint64(block), Hash: make([]byte, wire.HashSize), Turn: turn, Lacking: math.MaxUint64, Asker: &wire.Source{Name: fmt.Sprint(block), Address: "here"}}, nil)
+	answer := s.Seek(s.now, &wire.SeekRequest{Folder: uint64(block), Hash: make([]byte, wire.HashSize), Turn: turn, Asker: &wire.Source{Name: fmt.Sprint(block), Address: "here"}})
 	return answer.WaitMs == 0
 }
 
@@ -30,7 +29,7 @@ func (s *site) going(blocks ...int) []int {
 
 func TestBlocksEnterASiteInTurn(t *testing.T) {
 	s := site{now: time.Unix(1e9, 0)}
-	require.Equal(t, []int{1, 2, 11, 12}, s.going(1, 2, 11, 12, 3, 4))
+	require.Equal(t, []int{1, 2}, s.going(1, 2, 3, 4))
 	require.True(t, s.goes(5, wire.SeekRequest_NONE), "a small one waits for none")
 	require.False(t, s.goes(6, wire.SeekRequest_URGENT))
 	s.goes(1, wire.SeekRequest_OVER)
@@ -40,11 +39,11 @@ func TestBlocksEnterASiteInTurn(t *testing.T) {
 	require.Equal(t, []int{3}, s.going(4, 3))
 
 	s.now = s.now.Add(firstLate + Tick)
-	require.Equal(t, []int{7, 8, 9, 10}, s.going(7, 8, 9, 10, 13), "those who vanished hold neither a turn nor a place")
+	require.Equal(t, []int{7, 8}, s.going(7, 8, 9), "those who vanished hold neither a turn nor a place")
 }
 
-func TestAFastLinkHasManyTurnsAndAThinOneFew(t *testing.T) {
-	for took, most := range map[time.Duration]int{200 * time.Millisecond: 32, 2 * time.Second: leastTurns} {
+func TestAFastLinkHasManyTurnsAndAThinOneTwo(t *testing.T) {
+	for took, most := range map[time.Duration]int{200 * time.Millisecond: 32, 2 * time.Second: 2} {
 		s := site{now: time.Unix(1e9, 0)}
 		var waiting, going []int
 		for next, round := 0, 0; round < 8; round++ {
@@ -62,31 +61,30 @@ func TestAFastLinkHasManyTurnsAndAThinOneFew(t *testing.T) {
 }
 
 func TestOnlyLargeBlocksWaitAndAFilesFirstLeads(t *testing.T) {
-	var m Member
+	var taker Taker
 	now := time.Unix(1e9, 0)
 	for i, need := range []Need{{Size: wire.BlockSize}, {Size: wire.MaxInlineBlockBytes}, {Size: wire.BlockSize, First: true}} {
 		need.Key.Folder = uint64(i)
-		m.Want(now, need, nil)
+		taker.Want(now, need, nil)
 	}
 	var turns []wire.SeekRequest_Turn
-	for _, step := range m.Next(now.Add(time.Second)) {
-		turns = append(turns, step.Request.Turn)
+	for _, step := range taker.Next(now.Add(time.Second)) {
+		turns = append(turns, step.Turn)
 	}
 	require.Equal(t, []wire.SeekRequest_Turn{wire.SeekRequest_URGENT, wire.SeekRequest_IN_ORDER, wire.SeekRequest_NONE}, turns)
 }
 
 func TestASourceThatGaveWayIsUsedOnceItOffersTheBlock(t *testing.T) {
-	var m Member
-	now, need := time.Unix(1e9, 0), Need{Size: PieceBytes}
-	m.Want(now, need, []*wire.Source{{Name: "author"}})
+	var taker Taker
+	now, need := time.Unix(1e9, 0), Need{Size: wire.BlockSize}
+	taker.Want(now, need, []*wire.Source{{Name: "author"}})
 	offer := func() []Step {
-		m.Heard(now, ID{Name: "author"}, &wire.SiteNews{Notes: []*wire.SiteNote{
-			{Hash: need.Key.Hash[:], State: wire.SiteNote_DECLINES}, {Hash: need.Key.Hash[:], State: wire.SiteNote_HAS},
-		}})
-		return slices.DeleteFunc(m.Next(now), func(step Step) bool { return step.Verb != Take })
+		taker.Heard(now, "author", need.Key, wire.SiteNews_DECLINES, 0)
+		taker.Heard(now, "author", need.Key, wire.SiteNews_HAS, 0)
+		return slices.DeleteFunc(taker.Next(now), func(step Step) bool { return step.Verb != Take })
 	}
 	takes := offer()
 	require.Len(t, takes, 1)
-	m.Took(now, takes[0], false, false)
+	taker.Took(now, takes[0], Failed)
 	require.Empty(t, offer(), "but not once it has failed")
 }

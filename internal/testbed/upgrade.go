@@ -8,7 +8,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"vouch/internal/cluster"
 	"vouch/internal/demo"
 )
 
@@ -20,15 +19,11 @@ func StartFrom(t testing.TB, older string, devices int) (b *Bed, upgrade func())
 	founder, err := demo.Start(demo.Process{Argv: []string{installed, "demo", "--dir", dir}, Log: installed + ".log"})
 	require.NoError(t, err)
 	t.Cleanup(founder.Stop)
-	var layout demo.Layout
 	require.Eventually(t, func() bool {
-		layout, err = demo.ReadLayout(dir)
+		_, err := demo.ReadLayout(dir)
 		return err == nil
 	}, Patience, 20*time.Millisecond)
 	founder.Stop()
-	for _, server := range layout.Servers { // The claims ended with the founder, and a slot may be minutes away.
-		cluster.KeepAddress(server.Address)
-	}
 	return start(t, installed, dir, devices), func() {
 		require.NoError(t, os.Remove(installed))
 		require.NoError(t, os.Symlink(Program, installed))

@@ -6,46 +6,27 @@ package web
 
 import (
 	"context"
-	"log/slog"
+	"fmt"
 	"net/http"
-	"time"
 
-	"vouch/internal/clock"
 	"vouch/internal/cluster"
 	"vouch/internal/quiet"
 	"vouch/internal/signin"
 	"vouch/internal/signin/login"
 	"vouch/internal/signin/scim"
-	"vouch/internal/web/app"
-	"vouch/internal/wire"
 )
 
-// Routes returns the whole site, which serves until ctx ends.
-func Routes(ctx context.Context, admin *cluster.Admin) http.Handler {
+// Routes returns the whole site.
+func Routes(admin *cluster.Admin) http.Handler {
 	gate, signing, site := signin.NewGate(admin), http.NewServeMux(), http.NewServeMux()
 	signing.Handle("GET "+signin.CallbackPath, gate)
 	login.Serve(signing, admin, gate)
 	site.Handle("/signin/", brief(signing, 64<<10))
 	site.Handle(scim.Path+"/", brief(scim.New(admin, gate), scim.LargestRequest))
-	pages := app.New(ctx, admin, gate)
-	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if _, pattern := site.Handler(r); pattern != "" {
-			site.ServeHTTP(w, r)
-		} else {
-			pages.ServeHTTP(w, r)
-		}
+	site.HandleFunc("GET /{$}", func(w http.ResponseWriter, _ *http.Request) {
+		fmt.Fprintln(w, "This is Vouch. To enrol your computer, run `vouch login` with this address.")
 	})
-}
-
-// Announce tells the cluster where the front is. It goes on trying through an outage or an upgrade.
-func Announce(ctx context.Context, admin *cluster.Admin, address *wire.WebAddress) {
-	for {
-		_, err := admin.Meta.WebAddress(ctx, address)
-		if err == nil || !clock.Sleep(ctx, 5*time.Second) {
-			return
-		}
-		slog.Warn("the cluster has yet to learn this front's address", "error", err)
-	}
+	return site
 }
 
 // brief is for requests that move no files, and whose answers are no pages.

@@ -948,127 +948,6 @@ func (x *Stops) GetStops() []*Brake {
 	return nil
 }
 
-type BrakedRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Device        string                 `protobuf:"bytes,1,opt,name=device,proto3" json:"device,omitempty"`
-	Folder        uint64                 `protobuf:"varint,2,opt,name=folder,proto3" json:"folder,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *BrakedRequest) Reset() {
-	*x = BrakedRequest{}
-	mi := &file_brake_proto_msgTypes[9]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *BrakedRequest) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*BrakedRequest) ProtoMessage() {}
-
-func (x *BrakedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_brake_proto_msgTypes[9]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use BrakedRequest.ProtoReflect.Descriptor instead.
-func (*BrakedRequest) Descriptor() ([]byte, []int) {
-	return file_brake_proto_rawDescGZIP(), []int{9}
-}
-
-func (x *BrakedRequest) GetDevice() string {
-	if x != nil {
-		return x.Device
-	}
-	return ""
-}
-
-func (x *BrakedRequest) GetFolder() uint64 {
-	if x != nil {
-		return x.Folder
-	}
-	return 0
-}
-
-// BrakedFiles is what waits behind a stop, as its device tells it.
-type BrakedFiles struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Saved         uint32                 `protobuf:"varint,1,opt,name=saved,proto3" json:"saved,omitempty"`
-	Deleted       uint32                 `protobuf:"varint,2,opt,name=deleted,proto3" json:"deleted,omitempty"`
-	Others        uint32                 `protobuf:"varint,3,opt,name=others,proto3" json:"others,omitempty"` // Moves, directories and changes of attributes.
-	Paths         [][]byte               `protobuf:"bytes,4,rep,name=paths,proto3" json:"paths,omitempty"`    // The first few.
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *BrakedFiles) Reset() {
-	*x = BrakedFiles{}
-	mi := &file_brake_proto_msgTypes[10]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *BrakedFiles) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*BrakedFiles) ProtoMessage() {}
-
-func (x *BrakedFiles) ProtoReflect() protoreflect.Message {
-	mi := &file_brake_proto_msgTypes[10]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use BrakedFiles.ProtoReflect.Descriptor instead.
-func (*BrakedFiles) Descriptor() ([]byte, []int) {
-	return file_brake_proto_rawDescGZIP(), []int{10}
-}
-
-func (x *BrakedFiles) GetSaved() uint32 {
-	if x != nil {
-		return x.Saved
-	}
-	return 0
-}
-
-func (x *BrakedFiles) GetDeleted() uint32 {
-	if x != nil {
-		return x.Deleted
-	}
-	return 0
-}
-
-func (x *BrakedFiles) GetOthers() uint32 {
-	if x != nil {
-		return x.Others
-	}
-	return 0
-}
-
-func (x *BrakedFiles) GetPaths() [][]byte {
-	if x != nil {
-		return x.Paths
-	}
-	return nil
-}
-
 var File_brake_proto protoreflect.FileDescriptor
 
 const file_brake_proto_rawDesc = "" +
@@ -1164,15 +1043,7 @@ const file_brake_proto_rawDesc = "" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x18\n" +
 	"\adevices\x18\x02 \x03(\tR\adevices\"+\n" +
 	"\x05Stops\x12\"\n" +
-	"\x05stops\x18\x01 \x03(\v2\f.vouch.BrakeR\x05stops\"?\n" +
-	"\rBrakedRequest\x12\x16\n" +
-	"\x06device\x18\x01 \x01(\tR\x06device\x12\x16\n" +
-	"\x06folder\x18\x02 \x01(\x04R\x06folder\"k\n" +
-	"\vBrakedFiles\x12\x14\n" +
-	"\x05saved\x18\x01 \x01(\rR\x05saved\x12\x18\n" +
-	"\adeleted\x18\x02 \x01(\rR\adeleted\x12\x16\n" +
-	"\x06others\x18\x03 \x01(\rR\x06others\x12\x14\n" +
-	"\x05paths\x18\x04 \x03(\fR\x05pathsB\x15Z\x13vouch/internal/wireb\x06proto3"
+	"\x05stops\x18\x01 \x03(\v2\f.vouch.BrakeR\x05stopsB\x15Z\x13vouch/internal/wireb\x06proto3"
 
 var (
 	file_brake_proto_rawDescOnce sync.Once
@@ -1187,7 +1058,7 @@ func file_brake_proto_rawDescGZIP() []byte {
 }
 
 var file_brake_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_brake_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_brake_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_brake_proto_goTypes = []any{
 	(Brake_State)(0),       // 0: vouch.Brake.State
 	(BrakeRequest_Verb)(0), // 1: vouch.BrakeRequest.Verb
@@ -1200,8 +1071,6 @@ var file_brake_proto_goTypes = []any{
 	(*BrakeReply)(nil),     // 8: vouch.BrakeReply
 	(*StopsRequest)(nil),   // 9: vouch.StopsRequest
 	(*Stops)(nil),          // 10: vouch.Stops
-	(*BrakedRequest)(nil),  // 11: vouch.BrakedRequest
-	(*BrakedFiles)(nil),    // 12: vouch.BrakedFiles
 }
 var file_brake_proto_depIdxs = []int32{
 	0, // 0: vouch.Brake.state:type_name -> vouch.Brake.State
@@ -1232,7 +1101,7 @@ func file_brake_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_brake_proto_rawDesc), len(file_brake_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   11,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -8,9 +8,6 @@ import (
 // Calls about the brake.
 var (
 	GatewayBrake = rpc.NewCall[BrakeRequest, BrakeReply](124, "brake", identity.Device)
-	// GatewayBraked has a gateway ask a device that is connected to it.
-	GatewayBraked = rpc.NewCall[BrakedRequest, BrakedFiles](690, "gateway braked", identity.Admin)
-	DeviceBraked  = rpc.NewCall[BrakedRequest, BrakedFiles](691, "braked", identity.Gateway)
 
 	MetaBrake = rpc.NewCall[BrakeRequest, BrakeReply](290, "meta.brake", metaFolderUser...)
 	MetaStops = rpc.NewCall[StopsRequest, Stops](291, "meta.stops", identity.Admin, identity.Meta)

@@ -9,7 +9,7 @@ import (
 var (
 	GatewayDownloads = rpc.NewCall[Downloads, Empty](594, "tell of downloads", identity.Device)
 
-	MetaDownloads = rpc.NewCall[Downloads, Empty](595, "meta.downloads", metaFolderUser...)
+	MetaDownloads = rpc.NewCall[Downloads, Empty](595, "meta.downloads", identity.Gateway)
 	MetaDeeds     = rpc.NewCall[DeedsRequest, Deeds](596, "meta.deeds", identity.Admin)
 )
 

@@ -11,5 +11,4 @@ var (
 	GatewayGetSplice = rpc.NewCall[GetSpliceRequest, Splice](561, "get a splice", identity.Device).Bulk()
 	GatewayGetPart   = rpc.NewCall[PartRequest, Part](562, "get a part", identity.Device).Bulk()
 	ReadPart         = rpc.NewCall[PartRequest, Part](563, "read a part", identity.Gateway).Bulk()
-	MetaJoins        = rpc.NewCall[JoinsRequest, JoinsReply](564, "meta.joins", identity.Gateway, identity.Admin)
 )

@@ -32,7 +32,7 @@ var (
 
 // What a device and its source say to each other.
 var (
-	SourcePass = rpc.NewPush[SitePieces](520, "pieces passed on", identity.Device).Bulk()
+	SourceWant = rpc.NewPush[SiteWant](520, "want from a source", identity.Device)
 	SourceNews = rpc.NewPush[SiteNews](521, "news from a source", identity.Device, identity.Cache)
 	SourceGet  = rpc.NewCall[SiteWant, SitePieces](522, "get from a source", identity.Device).Bulk()
 )

@@ -625,11 +625,10 @@ type Device struct {
 	PublicKey     []byte                 `protobuf:"bytes,2,opt,name=public_key,json=publicKey,proto3" json:"public_key,omitempty"` // Empty until it enrols.
 	TokenKey      []byte                 `protobuf:"bytes,3,opt,name=token_key,json=tokenKey,proto3" json:"token_key,omitempty"`    // The public key in its one-time token.
 	Revoked       bool                   `protobuf:"varint,4,opt,name=revoked,proto3" json:"revoked,omitempty"`
-	AddedBy       string                 `protobuf:"bytes,60,opt,name=added_by,json=addedBy,proto3" json:"added_by,omitempty"`                 // The control group fills this in.
-	User          string                 `protobuf:"bytes,160,opt,name=user,proto3" json:"user,omitempty"`                                     // Whose it is, if anyone's. Only the id is stored.
-	UserId        uint64                 `protobuf:"fixed64,161,opt,name=user_id,json=userId,proto3" json:"user_id,omitempty"`                 // The control group fills this in.
-	FarmToken     string                 `protobuf:"bytes,162,opt,name=farm_token,json=farmToken,proto3" json:"farm_token,omitempty"`          // The one that enrolled it. The control group fills this in.
-	BrowserByNs   int64                  `protobuf:"varint,240,opt,name=browser_by_ns,json=browserByNs,proto3" json:"browser_by_ns,omitempty"` // Set if it is a login to the web app, whose invitation lasts until then.
+	AddedBy       string                 `protobuf:"bytes,60,opt,name=added_by,json=addedBy,proto3" json:"added_by,omitempty"`        // The control group fills this in.
+	User          string                 `protobuf:"bytes,160,opt,name=user,proto3" json:"user,omitempty"`                            // Whose it is, if anyone's. Only the id is stored.
+	UserId        uint64                 `protobuf:"fixed64,161,opt,name=user_id,json=userId,proto3" json:"user_id,omitempty"`        // The control group fills this in.
+	FarmToken     string                 `protobuf:"bytes,162,opt,name=farm_token,json=farmToken,proto3" json:"farm_token,omitempty"` // The one that enrolled it. The control group fills this in.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -718,13 +717,6 @@ func (x *Device) GetFarmToken() string {
 		return x.FarmToken
 	}
 	return ""
-}
-
-func (x *Device) GetBrowserByNs() int64 {
-	if x != nil {
-		return x.BrowserByNs
-	}
-	return 0
 }
 
 type Membership struct {
@@ -3737,7 +3729,7 @@ const file_control_proto_rawDesc = "" +
 	"\n" +
 	"recoveries\x18[ \x03(\x04R\n" +
 	"recoveries\x12\x1a\n" +
-	"\buntil_ns\x18\xa0\x01 \x01(\x03R\auntilNs\"\x81\x02\n" +
+	"\buntil_ns\x18\xa0\x01 \x01(\x03R\auntilNs\"\xdc\x01\n" +
 	"\x06Device\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
 	"\n" +
@@ -3748,8 +3740,7 @@ const file_control_proto_rawDesc = "" +
 	"\x04user\x18\xa0\x01 \x01(\tR\x04user\x12\x18\n" +
 	"\auser_id\x18\xa1\x01 \x01(\x06R\x06userId\x12\x1e\n" +
 	"\n" +
-	"farm_token\x18\xa2\x01 \x01(\tR\tfarmToken\x12#\n" +
-	"\rbrowser_by_ns\x18\xf0\x01 \x01(\x03R\vbrowserByNs\"\x8b\x01\n" +
+	"farm_token\x18\xa2\x01 \x01(\tR\tfarmToken\"\x8b\x01\n" +
 	"\n" +
 	"Membership\x12\x16\n" +
 	"\x06folder\x18\x01 \x01(\tR\x06folder\x12\x16\n" +

@@ -166,7 +166,6 @@ func (m *Device) CloneVT() *Device {
 	r.User = m.User
 	r.UserId = m.UserId
 	r.FarmToken = m.FarmToken
-	r.BrowserByNs = m.BrowserByNs
 	if rhs := m.PublicKey; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -1539,9 +1538,6 @@ func (this *Device) EqualVT(that *Device) bool {
 		return false
 	}
 	if this.FarmToken != that.FarmToken {
-		return false
-	}
-	if this.BrowserByNs != that.BrowserByNs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3589,13 +3585,6 @@ func (m *Device) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
-	}
-	if m.BrowserByNs != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BrowserByNs))
-		i--
-		dAtA[i] = 0xf
-		i--
-		dAtA[i] = 0x80
 	}
 	if len(m.FarmToken) > 0 {
 		i -= len(m.FarmToken)
@@ -6661,9 +6650,6 @@ func (m *Device) SizeVT() (n int) {
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if m.BrowserByNs != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.BrowserByNs))
-	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -9070,25 +9056,6 @@ func (m *Device) UnmarshalVT(dAtA []byte) error {
 			}
 			m.FarmToken = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
-		case 240:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field BrowserByNs", wireType)
-			}
-			m.BrowserByNs = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.BrowserByNs |= int64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -17591,25 +17558,6 @@ func (m *Device) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.FarmToken = stringValue
 			iNdEx = postIndex
-		case 240:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field BrowserByNs", wireType)
-			}
-			m.BrowserByNs = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.BrowserByNs |= int64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

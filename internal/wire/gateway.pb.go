@@ -36,7 +36,6 @@ type HelloRequest struct {
 	RestrictionsSignature []byte                 `protobuf:"bytes,92,opt,name=restrictions_signature,json=restrictionsSignature,proto3" json:"restrictions_signature,omitempty"` // Of those restrictions, which tells them from any others.
 	Address               string                 `protobuf:"bytes,200,opt,name=address,proto3" json:"address,omitempty"`                                                         // The device's own IP address on this connection.
 	Listening             string                 `protobuf:"bytes,201,opt,name=listening,proto3" json:"listening,omitempty"`                                                     // Where its neighbours reach it, if anywhere.
-	ShareHost             uint64                 `protobuf:"fixed64,250,opt,name=share_host,json=shareHost,proto3" json:"share_host,omitempty"`                                  // Which one it runs on, if any. Those on one are neighbours even outside a site.
 	TellsHeld             bool                   `protobuf:"varint,160,opt,name=tells_held,json=tellsHeld,proto3" json:"tells_held,omitempty"`                                   // It tells of the files that it holds.
 	Offers                bool                   `protobuf:"varint,170,opt,name=offers,proto3" json:"offers,omitempty"`                                                          // It offers its commits first, once it has been told to.
 	unknownFields         protoimpl.UnknownFields
@@ -134,13 +133,6 @@ func (x *HelloRequest) GetListening() string {
 		return x.Listening
 	}
 	return ""
-}
-
-func (x *HelloRequest) GetShareHost() uint64 {
-	if x != nil {
-		return x.ShareHost
-	}
-	return 0
 }
 
 func (x *HelloRequest) GetTellsHeld() bool {
@@ -901,7 +893,6 @@ type MissingRequest struct {
 	// The rest of the same save, which is admitted with these and asked about later.
 	Later         []byte   `protobuf:"bytes,4,opt,name=later,proto3" json:"later,omitempty"`
 	LaterLengths  []uint32 `protobuf:"varint,5,rep,packed,name=later_lengths,json=laterLengths,proto3" json:"later_lengths,omitempty"`
-	ArePieces     bool     `protobuf:"varint,200,opt,name=are_pieces,json=arePieces,proto3" json:"are_pieces,omitempty"` // Of the one block in later, which alone is admitted.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -969,13 +960,6 @@ func (x *MissingRequest) GetLaterLengths() []uint32 {
 		return x.LaterLengths
 	}
 	return nil
-}
-
-func (x *MissingRequest) GetArePieces() bool {
-	if x != nil {
-		return x.ArePieces
-	}
-	return false
 }
 
 // KeepRequest starts the grace of uploaded blocks again, since their commit is yet to come.
@@ -1083,7 +1067,6 @@ type PutBlockRequest struct {
 	// members hear of it as Incoming.
 	Upload        uint64 `protobuf:"fixed64,3,opt,name=upload,proto3" json:"upload,omitempty"`
 	Index         uint32 `protobuf:"varint,4,opt,name=index,proto3" json:"index,omitempty"`
-	PiecesOf      []byte `protobuf:"bytes,200,opt,name=pieces_of,json=piecesOf,proto3" json:"pieces_of,omitempty"` // As in UsageCommand.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1146,13 +1129,6 @@ func (x *PutBlockRequest) GetIndex() uint32 {
 	return 0
 }
 
-func (x *PutBlockRequest) GetPiecesOf() []byte {
-	if x != nil {
-		return x.PiecesOf
-	}
-	return nil
-}
-
 // Incoming announces a block that a commit will probably name soon. A member
 // may fetch it early, but shows nothing until that commit arrives.
 type Incoming struct {
@@ -1163,7 +1139,6 @@ type Incoming struct {
 	Hash          []byte                 `protobuf:"bytes,4,opt,name=hash,proto3" json:"hash,omitempty"`
 	Size          uint32                 `protobuf:"varint,5,opt,name=size,proto3" json:"size,omitempty"`
 	Device        string                 `protobuf:"bytes,6,opt,name=device,proto3" json:"device,omitempty"`
-	Compressed    bool                   `protobuf:"varint,200,opt,name=compressed,proto3" json:"compressed,omitempty"` // So it travels only whole.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1240,13 +1215,6 @@ func (x *Incoming) GetDevice() string {
 	return ""
 }
 
-func (x *Incoming) GetCompressed() bool {
-	if x != nil {
-		return x.Compressed
-	}
-	return false
-}
-
 type GetBlockRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Folder        uint64                 `protobuf:"varint,1,opt,name=folder,proto3" json:"folder,omitempty"`
@@ -1254,7 +1222,6 @@ type GetBlockRequest struct {
 	Background    bool                   `protobuf:"varint,3,opt,name=background,proto3" json:"background,omitempty"` // Catch-up and repair give way to live saves.
 	Base          []byte                 `protobuf:"bytes,4,opt,name=base,proto3" json:"base,omitempty"`              // A block that the device holds. The reply may be a patch to it.
 	Size          uint32                 `protobuf:"varint,5,opt,name=size,proto3" json:"size,omitempty"`             // The block's length, which spares a small one a bulk connection. Zero if unknown.
-	Part          *Range                 `protobuf:"bytes,200,opt,name=part,proto3" json:"part,omitempty"`            // Whole leaves, as in package blocktree. A patch or a compressed block comes whole all the same.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1322,13 +1289,6 @@ func (x *GetBlockRequest) GetSize() uint32 {
 		return x.Size
 	}
 	return 0
-}
-
-func (x *GetBlockRequest) GetPart() *Range {
-	if x != nil {
-		return x.Part
-	}
-	return nil
 }
 
 // Wanted names blocks that have no good copy on a server.
@@ -1637,7 +1597,6 @@ type Standing struct {
 	DoubtedBlockServers []string               `protobuf:"bytes,4,rep,name=doubted_block_servers,json=doubtedBlockServers,proto3" json:"doubted_block_servers,omitempty"` // Those that have not answered it lately.
 	LagNs               int64                  `protobuf:"varint,5,opt,name=lag_ns,json=lagNs,proto3" json:"lag_ns,omitempty"`                                            // How late its updates reach most devices.
 	Crawls              bool                   `protobuf:"varint,41,opt,name=crawls,proto3" json:"crawls,omitempty"`                                                      // Content has lately hardly moved between it and the block servers.
-	ReadsJoins          bool                   `protobuf:"varint,200,opt,name=reads_joins,json=readsJoins,proto3" json:"reads_joins,omitempty"`
 	unknownFields       protoimpl.UnknownFields
 	sizeCache           protoimpl.SizeCache
 }
@@ -1717,13 +1676,6 @@ func (x *Standing) GetLagNs() int64 {
 func (x *Standing) GetCrawls() bool {
 	if x != nil {
 		return x.Crawls
-	}
-	return false
-}
-
-func (x *Standing) GetReadsJoins() bool {
-	if x != nil {
-		return x.ReadsJoins
 	}
 	return false
 }
@@ -2389,7 +2341,7 @@ var File_gateway_proto protoreflect.FileDescriptor
 
 const file_gateway_proto_rawDesc = "" +
 	"\n" +
-	"\rgateway.proto\x12\x05vouch\x1a\vmodel.proto\x1a\vlocks.proto\x1a\rcontrol.proto\x1a\vsites.proto\"\x90\x03\n" +
+	"\rgateway.proto\x12\x05vouch\x1a\vmodel.proto\x1a\vlocks.proto\x1a\rcontrol.proto\x1a\vsites.proto\"\xf0\x02\n" +
 	"\fHelloRequest\x12\x14\n" +
 	"\x05build\x18\x01 \x01(\tR\x05build\x12\x16\n" +
 	"\x06narrow\x18\x02 \x01(\bR\x06narrow\x12\x14\n" +
@@ -2400,8 +2352,6 @@ const file_gateway_proto_rawDesc = "" +
 	"\x16restrictions_signature\x18\\ \x01(\fR\x15restrictionsSignature\x12\x19\n" +
 	"\aaddress\x18\xc8\x01 \x01(\tR\aaddress\x12\x1d\n" +
 	"\tlistening\x18\xc9\x01 \x01(\tR\tlistening\x12\x1e\n" +
-	"\n" +
-	"share_host\x18\xfa\x01 \x01(\x06R\tshareHost\x12\x1e\n" +
 	"\n" +
 	"tells_held\x18\xa0\x01 \x01(\bR\ttellsHeld\x12\x17\n" +
 	"\x06offers\x18\xaa\x01 \x01(\bR\x06offersB\x12\n" +
@@ -2473,36 +2423,30 @@ const file_gateway_proto_rawDesc = "" +
 	"\x06ticket\x18) \x01(\x04R\x06ticket\x12\x1d\n" +
 	"\n" +
 	"brake_used\x18( \x01(\x03R\tbrakeUsed\x12\x13\n" +
-	"\x04busy\x18\xaa\x01 \x01(\bR\x04busy\"\xb5\x01\n" +
+	"\x04busy\x18\xaa\x01 \x01(\bR\x04busy\"\x95\x01\n" +
 	"\x0eMissingRequest\x12\x16\n" +
 	"\x06folder\x18\x01 \x01(\x04R\x06folder\x12\x16\n" +
 	"\x06hashes\x18\x02 \x01(\fR\x06hashes\x12\x18\n" +
 	"\alengths\x18\x03 \x03(\rR\alengths\x12\x14\n" +
 	"\x05later\x18\x04 \x01(\fR\x05later\x12#\n" +
-	"\rlater_lengths\x18\x05 \x03(\rR\flaterLengths\x12\x1e\n" +
-	"\n" +
-	"are_pieces\x18\xc8\x01 \x01(\bR\tarePieces\"=\n" +
+	"\rlater_lengths\x18\x05 \x03(\rR\flaterLengths\"=\n" +
 	"\vKeepRequest\x12\x16\n" +
 	"\x06folder\x18\x01 \x01(\x04R\x06folder\x12\x16\n" +
 	"\x06hashes\x18\x02 \x01(\fR\x06hashes\"&\n" +
 	"\fMissingReply\x12\x16\n" +
-	"\x06hashes\x18\x01 \x01(\fR\x06hashes\"\x9b\x01\n" +
+	"\x06hashes\x18\x01 \x01(\fR\x06hashes\"}\n" +
 	"\x0fPutBlockRequest\x12\x16\n" +
 	"\x06folder\x18\x01 \x01(\x04R\x06folder\x12$\n" +
 	"\x06blocks\x18\x02 \x03(\v2\f.vouch.BlockR\x06blocks\x12\x16\n" +
 	"\x06upload\x18\x03 \x01(\x06R\x06upload\x12\x14\n" +
-	"\x05index\x18\x04 \x01(\rR\x05index\x12\x1c\n" +
-	"\tpieces_of\x18\xc8\x01 \x01(\fR\bpiecesOf\"\xb1\x01\n" +
+	"\x05index\x18\x04 \x01(\rR\x05index\"\x90\x01\n" +
 	"\bIncoming\x12\x16\n" +
 	"\x06folder\x18\x01 \x01(\x04R\x06folder\x12\x16\n" +
 	"\x06upload\x18\x02 \x01(\x06R\x06upload\x12\x14\n" +
 	"\x05index\x18\x03 \x01(\rR\x05index\x12\x12\n" +
 	"\x04hash\x18\x04 \x01(\fR\x04hash\x12\x12\n" +
 	"\x04size\x18\x05 \x01(\rR\x04size\x12\x16\n" +
-	"\x06device\x18\x06 \x01(\tR\x06device\x12\x1f\n" +
-	"\n" +
-	"compressed\x18\xc8\x01 \x01(\bR\n" +
-	"compressed\"\xa8\x01\n" +
+	"\x06device\x18\x06 \x01(\tR\x06device\"\x85\x01\n" +
 	"\x0fGetBlockRequest\x12\x16\n" +
 	"\x06folder\x18\x01 \x01(\x04R\x06folder\x12\x12\n" +
 	"\x04hash\x18\x02 \x01(\fR\x04hash\x12\x1e\n" +
@@ -2510,8 +2454,7 @@ const file_gateway_proto_rawDesc = "" +
 	"background\x18\x03 \x01(\bR\n" +
 	"background\x12\x12\n" +
 	"\x04base\x18\x04 \x01(\fR\x04base\x12\x12\n" +
-	"\x04size\x18\x05 \x01(\rR\x04size\x12!\n" +
-	"\x04part\x18\xc8\x01 \x01(\v2\f.vouch.RangeR\x04part\"8\n" +
+	"\x04size\x18\x05 \x01(\rR\x04size\"8\n" +
 	"\x06Wanted\x12\x16\n" +
 	"\x06folder\x18\x01 \x01(\x04R\x06folder\x12\x16\n" +
 	"\x06hashes\x18\x02 \x01(\fR\x06hashes\":\n" +
@@ -2532,7 +2475,7 @@ const file_gateway_proto_rawDesc = "" +
 	"\x04last\x18\x06 \x01(\bR\x04last\" \n" +
 	"\n" +
 	"CarryReply\x12\x12\n" +
-	"\x04full\x18\x01 \x01(\bR\x04full\"\x8b\x02\n" +
+	"\x04full\x18\x01 \x01(\bR\x04full\"\xe9\x01\n" +
 	"\bStanding\x12!\n" +
 	"\ffresh_groups\x18\x01 \x03(\rR\vfreshGroups\x12\x18\n" +
 	"\adevices\x18\x02 \x01(\rR\adevices\x12\x1c\n" +
@@ -2541,9 +2484,7 @@ const file_gateway_proto_rawDesc = "" +
 	"plansHomes\x122\n" +
 	"\x15doubted_block_servers\x18\x04 \x03(\tR\x13doubtedBlockServers\x12\x15\n" +
 	"\x06lag_ns\x18\x05 \x01(\x03R\x05lagNs\x12\x16\n" +
-	"\x06crawls\x18) \x01(\bR\x06crawls\x12 \n" +
-	"\vreads_joins\x18\xc8\x01 \x01(\bR\n" +
-	"readsJoins\"e\n" +
+	"\x06crawls\x18) \x01(\bR\x06crawls\"e\n" +
 	"\x13GatewayStatsRequest\x12\x14\n" +
 	"\x05limit\x18\x01 \x01(\rR\x05limit\x12\x18\n" +
 	"\adevices\x18\x02 \x03(\tR\adevices\x12\x1e\n" +
@@ -2656,8 +2597,7 @@ var file_gateway_proto_goTypes = []any{
 	(*LockNews)(nil),            // 41: vouch.LockNews
 	(*Op)(nil),                  // 42: vouch.Op
 	(*Outcome)(nil),             // 43: vouch.Outcome
-	(*Range)(nil),               // 44: vouch.Range
-	(*Sighting)(nil),            // 45: vouch.Sighting
+	(*Sighting)(nil),            // 44: vouch.Sighting
 }
 var file_gateway_proto_depIdxs = []int32{
 	33, // 0: vouch.Welcome.grants:type_name -> vouch.Grant
@@ -2677,20 +2617,19 @@ var file_gateway_proto_depIdxs = []int32{
 	32, // 14: vouch.CommitRequest.brake_used:type_name -> vouch.CommitRequest.BrakeUsedEntry
 	43, // 15: vouch.CommitReply.outcomes:type_name -> vouch.Outcome
 	40, // 16: vouch.PutBlockRequest.blocks:type_name -> vouch.Block
-	44, // 17: vouch.GetBlockRequest.part:type_name -> vouch.Range
-	40, // 18: vouch.Relay.blocks:type_name -> vouch.Block
-	14, // 19: vouch.Relay.incoming:type_name -> vouch.Incoming
-	40, // 20: vouch.Carry.blocks:type_name -> vouch.Block
-	27, // 21: vouch.GatewayStats.behind:type_name -> vouch.ConnectedDevice
-	27, // 22: vouch.GatewayStats.asked:type_name -> vouch.ConnectedDevice
-	45, // 23: vouch.GatewayStats.sighted:type_name -> vouch.Sighting
-	29, // 24: vouch.GatewayStats.commit_latency:type_name -> vouch.Histogram
-	24, // 25: vouch.GatewayStats.timed:type_name -> vouch.TimedSave
-	26, // [26:26] is the sub-list for method output_type
-	26, // [26:26] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	26, // [26:26] is the sub-list for extension extendee
-	0,  // [0:26] is the sub-list for field type_name
+	40, // 17: vouch.Relay.blocks:type_name -> vouch.Block
+	14, // 18: vouch.Relay.incoming:type_name -> vouch.Incoming
+	40, // 19: vouch.Carry.blocks:type_name -> vouch.Block
+	27, // 20: vouch.GatewayStats.behind:type_name -> vouch.ConnectedDevice
+	27, // 21: vouch.GatewayStats.asked:type_name -> vouch.ConnectedDevice
+	44, // 22: vouch.GatewayStats.sighted:type_name -> vouch.Sighting
+	29, // 23: vouch.GatewayStats.commit_latency:type_name -> vouch.Histogram
+	24, // 24: vouch.GatewayStats.timed:type_name -> vouch.TimedSave
+	25, // [25:25] is the sub-list for method output_type
+	25, // [25:25] is the sub-list for method input_type
+	25, // [25:25] is the sub-list for extension type_name
+	25, // [25:25] is the sub-list for extension extendee
+	0,  // [0:25] is the sub-list for field type_name
 }
 
 func init() { file_gateway_proto_init() }

@@ -34,7 +34,6 @@ func (m *HelloRequest) CloneVT() *HelloRequest {
 	r.Instance = m.Instance
 	r.Address = m.Address
 	r.Listening = m.Listening
-	r.ShareHost = m.ShareHost
 	r.TellsHeld = m.TellsHeld
 	r.Offers = m.Offers
 	if rhs := m.RestrictionsOf; rhs != nil {
@@ -334,7 +333,6 @@ func (m *MissingRequest) CloneVT() *MissingRequest {
 	}
 	r := new(MissingRequest)
 	r.Folder = m.Folder
-	r.ArePieces = m.ArePieces
 	if rhs := m.Hashes; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -424,11 +422,6 @@ func (m *PutBlockRequest) CloneVT() *PutBlockRequest {
 		}
 		r.Blocks = tmpContainer
 	}
-	if rhs := m.PiecesOf; rhs != nil {
-		tmpBytes := make([]byte, len(rhs))
-		copy(tmpBytes, rhs)
-		r.PiecesOf = tmpBytes
-	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -450,7 +443,6 @@ func (m *Incoming) CloneVT() *Incoming {
 	r.Index = m.Index
 	r.Size = m.Size
 	r.Device = m.Device
-	r.Compressed = m.Compressed
 	if rhs := m.Hash; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -475,7 +467,6 @@ func (m *GetBlockRequest) CloneVT() *GetBlockRequest {
 	r.Folder = m.Folder
 	r.Background = m.Background
 	r.Size = m.Size
-	r.Part = m.Part.CloneVT()
 	if rhs := m.Hash; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -629,7 +620,6 @@ func (m *Standing) CloneVT() *Standing {
 	r.PlansHomes = m.PlansHomes
 	r.LagNs = m.LagNs
 	r.Crawls = m.Crawls
-	r.ReadsJoins = m.ReadsJoins
 	if rhs := m.FreshGroups; rhs != nil {
 		tmpContainer := make([]uint32, len(rhs))
 		copy(tmpContainer, rhs)
@@ -928,9 +918,6 @@ func (this *HelloRequest) EqualVT(that *HelloRequest) bool {
 		return false
 	}
 	if this.Listening != that.Listening {
-		return false
-	}
-	if this.ShareHost != that.ShareHost {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1392,9 +1379,6 @@ func (this *MissingRequest) EqualVT(that *MissingRequest) bool {
 			return false
 		}
 	}
-	if this.ArePieces != that.ArePieces {
-		return false
-	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1478,9 +1462,6 @@ func (this *PutBlockRequest) EqualVT(that *PutBlockRequest) bool {
 	if this.Index != that.Index {
 		return false
 	}
-	if string(this.PiecesOf) != string(that.PiecesOf) {
-		return false
-	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1515,9 +1496,6 @@ func (this *Incoming) EqualVT(that *Incoming) bool {
 	if this.Device != that.Device {
 		return false
 	}
-	if this.Compressed != that.Compressed {
-		return false
-	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1547,9 +1525,6 @@ func (this *GetBlockRequest) EqualVT(that *GetBlockRequest) bool {
 		return false
 	}
 	if this.Size != that.Size {
-		return false
-	}
-	if !this.Part.EqualVT(that.Part) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1761,9 +1736,6 @@ func (this *Standing) EqualVT(that *Standing) bool {
 		return false
 	}
 	if this.Crawls != that.Crawls {
-		return false
-	}
-	if this.ReadsJoins != that.ReadsJoins {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2159,14 +2131,6 @@ func (m *HelloRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
-	}
-	if m.ShareHost != 0 {
-		i -= 8
-		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.ShareHost))
-		i--
-		dAtA[i] = 0xf
-		i--
-		dAtA[i] = 0xd1
 	}
 	if len(m.Listening) > 0 {
 		i -= len(m.Listening)
@@ -3078,18 +3042,6 @@ func (m *MissingRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.ArePieces {
-		i--
-		if m.ArePieces {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0xc
-		i--
-		dAtA[i] = 0xc0
-	}
 	if len(m.LaterLengths) > 0 {
 		var pksize2 int
 		for _, num := range m.LaterLengths {
@@ -3267,15 +3219,6 @@ func (m *PutBlockRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if len(m.PiecesOf) > 0 {
-		i -= len(m.PiecesOf)
-		copy(dAtA[i:], m.PiecesOf)
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.PiecesOf)))
-		i--
-		dAtA[i] = 0xc
-		i--
-		dAtA[i] = 0xc2
-	}
 	if m.Index != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Index))
 		i--
@@ -3336,18 +3279,6 @@ func (m *Incoming) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
-	}
-	if m.Compressed {
-		i--
-		if m.Compressed {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0xc
-		i--
-		dAtA[i] = 0xc0
 	}
 	if len(m.Device) > 0 {
 		i -= len(m.Device)
@@ -3416,18 +3347,6 @@ func (m *GetBlockRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
-	}
-	if m.Part != nil {
-		size, err := m.Part.MarshalToSizedBufferVT(dAtA[:i])
-		if err != nil {
-			return 0, err
-		}
-		i -= size
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-		i--
-		dAtA[i] = 0xc
-		i--
-		dAtA[i] = 0xc2
 	}
 	if m.Size != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Size))
@@ -3798,18 +3717,6 @@ func (m *Standing) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
-	}
-	if m.ReadsJoins {
-		i--
-		if m.ReadsJoins {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0xc
-		i--
-		dAtA[i] = 0xc0
 	}
 	if m.Crawls {
 		i--
@@ -4544,9 +4451,6 @@ func (m *HelloRequest) SizeVT() (n int) {
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if m.ShareHost != 0 {
-		n += 10
-	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4873,9 +4777,6 @@ func (m *MissingRequest) SizeVT() (n int) {
 		}
 		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
 	}
-	if m.ArePieces {
-		n += 3
-	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4932,10 +4833,6 @@ func (m *PutBlockRequest) SizeVT() (n int) {
 	if m.Index != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Index))
 	}
-	l = len(m.PiecesOf)
-	if l > 0 {
-		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4966,9 +4863,6 @@ func (m *Incoming) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if m.Compressed {
-		n += 3
-	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4995,10 +4889,6 @@ func (m *GetBlockRequest) SizeVT() (n int) {
 	}
 	if m.Size != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Size))
-	}
-	if m.Part != nil {
-		l = m.Part.SizeVT()
-		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5145,9 +5035,6 @@ func (m *Standing) SizeVT() (n int) {
 		n += 3
 	}
 	if m.Crawls {
-		n += 3
-	}
-	if m.ReadsJoins {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -5681,16 +5568,6 @@ func (m *HelloRequest) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Listening = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
-		case 250:
-			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ShareHost", wireType)
-			}
-			m.ShareHost = 0
-			if (iNdEx + 8) > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.ShareHost = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7917,26 +7794,6 @@ func (m *MissingRequest) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field LaterLengths", wireType)
 			}
-		case 200:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ArePieces", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.ArePieces = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8259,40 +8116,6 @@ func (m *PutBlockRequest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-		case 200:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field PiecesOf", wireType)
-			}
-			var byteLen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				byteLen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if byteLen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + byteLen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.PiecesOf = append(m.PiecesOf[:0], dAtA[iNdEx:postIndex]...)
-			if m.PiecesOf == nil {
-				m.PiecesOf = []byte{}
-			}
-			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8477,26 +8300,6 @@ func (m *Incoming) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Device = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
-		case 200:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Compressed", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.Compressed = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8674,42 +8477,6 @@ func (m *GetBlockRequest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-		case 200:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Part", wireType)
-			}
-			var msglen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				msglen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if msglen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + msglen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			if m.Part == nil {
-				m.Part = &Range{}
-			}
-			if err := m.Part.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-				return err
-			}
-			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9682,26 +9449,6 @@ func (m *Standing) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Crawls = bool(v != 0)
-		case 200:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ReadsJoins", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.ReadsJoins = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -11521,16 +11268,6 @@ func (m *HelloRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Listening = stringValue
 			iNdEx = postIndex
-		case 250:
-			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ShareHost", wireType)
-			}
-			m.ShareHost = 0
-			if (iNdEx + 8) > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.ShareHost = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -13770,26 +13507,6 @@ func (m *MissingRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field LaterLengths", wireType)
 			}
-		case 200:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ArePieces", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.ArePieces = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -14106,37 +13823,6 @@ func (m *PutBlockRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
-		case 200:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field PiecesOf", wireType)
-			}
-			var byteLen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				byteLen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if byteLen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + byteLen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.PiecesOf = dAtA[iNdEx:postIndex]
-			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -14322,26 +14008,6 @@ func (m *Incoming) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Device = stringValue
 			iNdEx = postIndex
-		case 200:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Compressed", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.Compressed = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -14513,42 +14179,6 @@ func (m *GetBlockRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
-		case 200:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Part", wireType)
-			}
-			var msglen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				msglen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if msglen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + msglen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			if m.Part == nil {
-				m.Part = &Range{}
-			}
-			if err := m.Part.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
-				return err
-			}
-			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -15519,26 +15149,6 @@ func (m *Standing) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Crawls = bool(v != 0)
-		case 200:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ReadsJoins", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.ReadsJoins = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -31,7 +31,6 @@ func (m *HeldFiles) CloneVT() *HeldFiles {
 	r.SinceNs = m.SinceNs
 	r.Cleared = m.Cleared
 	r.Asking = m.Asking
-	r.Unshared = m.Unshared
 	if rhs := m.Files; rhs != nil {
 		tmpContainer := make([]*HeldFile, len(rhs))
 		for k, v := range rhs {
@@ -138,9 +137,6 @@ func (this *HeldFiles) EqualVT(that *HeldFiles) bool {
 		return false
 	}
 	if this.Asking != that.Asking {
-		return false
-	}
-	if this.Unshared != that.Unshared {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -258,11 +254,6 @@ func (m *HeldFiles) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
-	}
-	if m.Unshared != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Unshared))
-		i--
-		dAtA[i] = 0x38
 	}
 	if m.Asking {
 		i--
@@ -485,9 +476,6 @@ func (m *HeldFiles) SizeVT() (n int) {
 	}
 	if m.Asking {
 		n += 2
-	}
-	if m.Unshared != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.Unshared))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -723,25 +711,6 @@ func (m *HeldFiles) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Asking = bool(v != 0)
-		case 7:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Unshared", wireType)
-			}
-			m.Unshared = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.Unshared |= uint32(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1295,25 +1264,6 @@ func (m *HeldFiles) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Asking = bool(v != 0)
-		case 7:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Unshared", wireType)
-			}
-			m.Unshared = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.Unshared |= uint32(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -79,7 +79,7 @@ func (id ID) String() string { return hex.EncodeToString(id[:]) }
 func BlockCount(size uint64) int { return int((size + BlockSize - 1) / BlockSize) }
 
 // BlockHash returns the hash of block i.
-func (c *Content) BlockHash(i int) Hash { return Hash(c.HashesFrom(i)) }
+func (c *Content) BlockHash(i int) Hash { return Hash(c.Hashes[i*HashSize:]) }
 
 // BlockLength returns the length of block i. Only the last one can be short.
 func (c *Content) BlockLength(i int) int { return int(min(BlockSize, c.Size-uint64(i)*BlockSize)) }

@@ -1028,8 +1028,6 @@ type ControlCommand struct {
 	Access        *AccessChange          `protobuf:"bytes,160,opt,name=access,proto3" json:"access,omitempty"`
 	SignIn        *SignInChange          `protobuf:"bytes,180,opt,name=sign_in,json=signIn,proto3" json:"sign_in,omitempty"`
 	Lapse         *Lapse                 `protobuf:"bytes,161,opt,name=lapse,proto3" json:"lapse,omitempty"`
-	Links         *LinkRequest           `protobuf:"bytes,240,opt,name=links,proto3" json:"links,omitempty"`
-	WebAddress    *WebAddress            `protobuf:"bytes,241,opt,name=web_address,json=webAddress,proto3" json:"web_address,omitempty"`
 	Trust         *TrustChange           `protobuf:"bytes,60,opt,name=trust,proto3" json:"trust,omitempty"`
 	Caller        *Subject               `protobuf:"bytes,61,opt,name=caller,proto3" json:"caller,omitempty"` // Set for an administrator's commands, and for changes of trust.
 	unknownFields protoimpl.UnknownFields
@@ -1248,20 +1246,6 @@ func (x *ControlCommand) GetLapse() *Lapse {
 	return nil
 }
 
-func (x *ControlCommand) GetLinks() *LinkRequest {
-	if x != nil {
-		return x.Links
-	}
-	return nil
-}
-
-func (x *ControlCommand) GetWebAddress() *WebAddress {
-	if x != nil {
-		return x.WebAddress
-	}
-	return nil
-}
-
 func (x *ControlCommand) GetTrust() *TrustChange {
 	if x != nil {
 		return x.Trust
@@ -1470,7 +1454,7 @@ var File_metastate_proto protoreflect.FileDescriptor
 const file_metastate_proto_rawDesc = "" +
 	"\n" +
 	"\x0fmetastate.proto\x12\x05vouch\x1a\vmodel.proto\x1a\vbrake.proto\x1a\n" +
-	"held.proto\x1a\vlocks.proto\x1a\rcontrol.proto\x1a\x0fdecisions.proto\x1a\ffolder.proto\x1a\fpeople.proto\x1a\fsignin.proto\x1a\vpurge.proto\x1a\vshard.proto\x1a\vsites.proto\x1a\vtrust.proto\x1a\vusage.proto\x1a\tweb.proto\x1a\n" +
+	"held.proto\x1a\vlocks.proto\x1a\rcontrol.proto\x1a\x0fdecisions.proto\x1a\ffolder.proto\x1a\fpeople.proto\x1a\fsignin.proto\x1a\vpurge.proto\x1a\vshard.proto\x1a\vsites.proto\x1a\vtrust.proto\x1a\vusage.proto\x1a\n" +
 	"wipe.proto\x1a\vdeeds.proto\"\xae\x05\n" +
 	"\fShardCommand\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x17\n" +
@@ -1574,7 +1558,7 @@ const file_metastate_proto_rawDesc = "" +
 	"\x05basis\x18\x06 \x01(\fR\x05basis\x12#\n" +
 	"\x03had\x18\a \x01(\v2\x11.vouch.AttributesR\x03had\x12\x18\n" +
 	"\adropped\x18( \x01(\bR\adropped\x12$\n" +
-	"\rweighed_doubt\x18\xaa\x01 \x01(\bR\fweighedDoubt\"\xbe\t\n" +
+	"\rweighed_doubt\x18\xaa\x01 \x01(\bR\fweighedDoubt\"\xde\b\n" +
 	"\x0eControlCommand\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x17\n" +
 	"\atime_ns\x18\x02 \x01(\x03R\x06timeNs\x12\x14\n" +
@@ -1602,10 +1586,7 @@ const file_metastate_proto_rawDesc = "" +
 	"\x05sites\x18\xc8\x01 \x01(\v2\x11.vouch.SiteChangeR\x05sites\x12,\n" +
 	"\x06access\x18\xa0\x01 \x01(\v2\x13.vouch.AccessChangeR\x06access\x12-\n" +
 	"\asign_in\x18\xb4\x01 \x01(\v2\x13.vouch.SignInChangeR\x06signIn\x12#\n" +
-	"\x05lapse\x18\xa1\x01 \x01(\v2\f.vouch.LapseR\x05lapse\x12)\n" +
-	"\x05links\x18\xf0\x01 \x01(\v2\x12.vouch.LinkRequestR\x05links\x123\n" +
-	"\vweb_address\x18\xf1\x01 \x01(\v2\x11.vouch.WebAddressR\n" +
-	"webAddress\x12(\n" +
+	"\x05lapse\x18\xa1\x01 \x01(\v2\f.vouch.LapseR\x05lapse\x12(\n" +
 	"\x05trust\x18< \x01(\v2\x12.vouch.TrustChangeR\x05trust\x12&\n" +
 	"\x06caller\x18= \x01(\v2\x0e.vouch.SubjectR\x06caller\"A\n" +
 	"\bRecovery\x12\x10\n" +
@@ -1683,11 +1664,9 @@ var file_metastate_proto_goTypes = []any{
 	(*AccessChange)(nil),       // 45: vouch.AccessChange
 	(*SignInChange)(nil),       // 46: vouch.SignInChange
 	(*Lapse)(nil),              // 47: vouch.Lapse
-	(*LinkRequest)(nil),        // 48: vouch.LinkRequest
-	(*WebAddress)(nil),         // 49: vouch.WebAddress
-	(*TrustChange)(nil),        // 50: vouch.TrustChange
-	(*Subject)(nil),            // 51: vouch.Subject
-	(*Totals)(nil),             // 52: vouch.Totals
+	(*TrustChange)(nil),        // 48: vouch.TrustChange
+	(*Subject)(nil),            // 49: vouch.Subject
+	(*Totals)(nil),             // 50: vouch.Totals
 }
 var file_metastate_proto_depIdxs = []int32{
 	13, // 0: vouch.ShardCommand.commits:type_name -> vouch.ShardCommit
@@ -1731,17 +1710,15 @@ var file_metastate_proto_depIdxs = []int32{
 	45, // 38: vouch.ControlCommand.access:type_name -> vouch.AccessChange
 	46, // 39: vouch.ControlCommand.sign_in:type_name -> vouch.SignInChange
 	47, // 40: vouch.ControlCommand.lapse:type_name -> vouch.Lapse
-	48, // 41: vouch.ControlCommand.links:type_name -> vouch.LinkRequest
-	49, // 42: vouch.ControlCommand.web_address:type_name -> vouch.WebAddress
-	50, // 43: vouch.ControlCommand.trust:type_name -> vouch.TrustChange
-	51, // 44: vouch.ControlCommand.caller:type_name -> vouch.Subject
-	29, // 45: vouch.Recovery.map:type_name -> vouch.ClusterMap
-	52, // 46: vouch.ControlState.totals:type_name -> vouch.Totals
-	47, // [47:47] is the sub-list for method output_type
-	47, // [47:47] is the sub-list for method input_type
-	47, // [47:47] is the sub-list for extension type_name
-	47, // [47:47] is the sub-list for extension extendee
-	0,  // [0:47] is the sub-list for field type_name
+	48, // 41: vouch.ControlCommand.trust:type_name -> vouch.TrustChange
+	49, // 42: vouch.ControlCommand.caller:type_name -> vouch.Subject
+	29, // 43: vouch.Recovery.map:type_name -> vouch.ClusterMap
+	50, // 44: vouch.ControlState.totals:type_name -> vouch.Totals
+	45, // [45:45] is the sub-list for method output_type
+	45, // [45:45] is the sub-list for method input_type
+	45, // [45:45] is the sub-list for extension type_name
+	45, // [45:45] is the sub-list for extension extendee
+	0,  // [0:45] is the sub-list for field type_name
 }
 
 func init() { file_metastate_proto_init() }
@@ -1763,7 +1740,6 @@ func file_metastate_proto_init() {
 	file_sites_proto_init()
 	file_trust_proto_init()
 	file_usage_proto_init()
-	file_web_proto_init()
 	file_wipe_proto_init()
 	file_deeds_proto_init()
 	file_metastate_proto_msgTypes[12].OneofWrappers = []any{}

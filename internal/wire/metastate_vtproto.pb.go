@@ -345,8 +345,6 @@ func (m *ControlCommand) CloneVT() *ControlCommand {
 	r.Access = m.Access.CloneVT()
 	r.SignIn = m.SignIn.CloneVT()
 	r.Lapse = m.Lapse.CloneVT()
-	r.Links = m.Links.CloneVT()
-	r.WebAddress = m.WebAddress.CloneVT()
 	r.Trust = m.Trust.CloneVT()
 	r.Caller = m.Caller.CloneVT()
 	if rhs := m.Answered; rhs != nil {
@@ -965,12 +963,6 @@ func (this *ControlCommand) EqualVT(that *ControlCommand) bool {
 		return false
 	}
 	if !this.Sites.EqualVT(that.Sites) {
-		return false
-	}
-	if !this.Links.EqualVT(that.Links) {
-		return false
-	}
-	if !this.WebAddress.EqualVT(that.WebAddress) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2067,30 +2059,6 @@ func (m *ControlCommand) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.WebAddress != nil {
-		size, err := m.WebAddress.MarshalToSizedBufferVT(dAtA[:i])
-		if err != nil {
-			return 0, err
-		}
-		i -= size
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-		i--
-		dAtA[i] = 0xf
-		i--
-		dAtA[i] = 0x8a
-	}
-	if m.Links != nil {
-		size, err := m.Links.MarshalToSizedBufferVT(dAtA[:i])
-		if err != nil {
-			return 0, err
-		}
-		i -= size
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-		i--
-		dAtA[i] = 0xf
-		i--
-		dAtA[i] = 0x82
-	}
 	if m.Sites != nil {
 		size, err := m.Sites.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -3023,14 +2991,6 @@ func (m *ControlCommand) SizeVT() (n int) {
 	}
 	if m.Sites != nil {
 		l = m.Sites.SizeVT()
-		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
-	if m.Links != nil {
-		l = m.Links.SizeVT()
-		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
-	if m.WebAddress != nil {
-		l = m.WebAddress.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
@@ -6565,78 +6525,6 @@ func (m *ControlCommand) UnmarshalVT(dAtA []byte) error {
 				m.Sites = &SiteChange{}
 			}
 			if err := m.Sites.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-				return err
-			}
-			iNdEx = postIndex
-		case 240:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Links", wireType)
-			}
-			var msglen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				msglen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if msglen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + msglen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			if m.Links == nil {
-				m.Links = &LinkRequest{}
-			}
-			if err := m.Links.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-				return err
-			}
-			iNdEx = postIndex
-		case 241:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field WebAddress", wireType)
-			}
-			var msglen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				msglen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if msglen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + msglen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			if m.WebAddress == nil {
-				m.WebAddress = &WebAddress{}
-			}
-			if err := m.WebAddress.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -10492,78 +10380,6 @@ func (m *ControlCommand) UnmarshalVTUnsafe(dAtA []byte) error {
 				m.Sites = &SiteChange{}
 			}
 			if err := m.Sites.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
-				return err
-			}
-			iNdEx = postIndex
-		case 240:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Links", wireType)
-			}
-			var msglen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				msglen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if msglen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + msglen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			if m.Links == nil {
-				m.Links = &LinkRequest{}
-			}
-			if err := m.Links.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
-				return err
-			}
-			iNdEx = postIndex
-		case 241:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field WebAddress", wireType)
-			}
-			var msglen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				msglen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if msglen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + msglen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			if m.WebAddress == nil {
-				m.WebAddress = &WebAddress{}
-			}
-			if err := m.WebAddress.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex

@@ -201,7 +201,6 @@ type Content struct {
 	Size          uint64                 `protobuf:"varint,1,opt,name=size,proto3" json:"size,omitempty"`
 	Hashes        []byte                 `protobuf:"bytes,2,opt,name=hashes,proto3" json:"hashes,omitempty"` // 32 bytes for each block, in order.
 	LinkTarget    []byte                 `protobuf:"bytes,3,opt,name=link_target,json=linkTarget,proto3" json:"link_target,omitempty"`
-	Sheets        [][]byte               `protobuf:"bytes,200,rep,name=sheets,proto3" json:"sheets,omitempty"` // Only in a device's memory, in place of hashes: see sheets.go.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -253,13 +252,6 @@ func (x *Content) GetHashes() []byte {
 func (x *Content) GetLinkTarget() []byte {
 	if x != nil {
 		return x.LinkTarget
-	}
-	return nil
-}
-
-func (x *Content) GetSheets() [][]byte {
-	if x != nil {
-		return x.Sheets
 	}
 	return nil
 }
@@ -453,10 +445,9 @@ type Revision struct {
 	Resumed       bool                   `protobuf:"varint,50,opt,name=resumed,proto3" json:"resumed,omitempty"`                          // As in its op.
 	Fork          uint64                 `protobuf:"varint,90,opt,name=fork,proto3" json:"fork,omitempty"`                                // Set on the folder's first revision after a Fork, to its id.
 	Doubt         *Doubt                 `protobuf:"bytes,51,opt,name=doubt,proto3" json:"doubt,omitempty"`
-	Purge         *Purge                 `protobuf:"bytes,110,opt,name=purge,proto3" json:"purge,omitempty"`                         // Set on all that is left of a purged file, which is deletions. Only the last has more than its id.
-	Lost          *Lost                  `protobuf:"bytes,190,opt,name=lost,proto3" json:"lost,omitempty"`                           // As in its op.
-	MadeFrom      uint64                 `protobuf:"fixed64,200,opt,name=made_from,json=madeFrom,proto3" json:"made_from,omitempty"` // As in the op that wrote the content.
-	First         *FirstCommit           `protobuf:"bytes,170,opt,name=first,proto3" json:"first,omitempty"`                         // Set if all that has changed in the file since the last fork was sent again: the latest of that.
+	Purge         *Purge                 `protobuf:"bytes,110,opt,name=purge,proto3" json:"purge,omitempty"` // Set on all that is left of a purged file, which is deletions. Only the last has more than its id.
+	Lost          *Lost                  `protobuf:"bytes,190,opt,name=lost,proto3" json:"lost,omitempty"`   // As in its op.
+	First         *FirstCommit           `protobuf:"bytes,170,opt,name=first,proto3" json:"first,omitempty"` // Set if all that has changed in the file since the last fork was sent again: the latest of that.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -636,13 +627,6 @@ func (x *Revision) GetLost() *Lost {
 		return x.Lost
 	}
 	return nil
-}
-
-func (x *Revision) GetMadeFrom() uint64 {
-	if x != nil {
-		return x.MadeFrom
-	}
-	return 0
 }
 
 func (x *Revision) GetFirst() *FirstCommit {
@@ -1058,7 +1042,6 @@ type Op struct {
 	Remade        uint64       `protobuf:"fixed64,26,opt,name=remade,proto3" json:"remade,omitempty"`                               // A directory above a deletion that its author has made anew. Moves from above that do not drop the deletion.
 	Moved         bool         `protobuf:"varint,110,opt,name=moved,proto3" json:"moved,omitempty"`                                 // A deletion of what the device has just saved in another folder.
 	Lost          *Lost        `protobuf:"bytes,190,opt,name=lost,proto3" json:"lost,omitempty"`                                    // Set if it is sent again.
-	MadeFrom      uint64       `protobuf:"fixed64,200,opt,name=made_from,json=madeFrom,proto3" json:"made_from,omitempty"`          // A hint: another file of the folder that has much of the content, perhaps shifted.
 	First         *FirstCommit `protobuf:"bytes,170,opt,name=first,proto3" json:"first,omitempty"`                                  // Set if it is sent again.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1262,13 +1245,6 @@ func (x *Op) GetLost() *Lost {
 	return nil
 }
 
-func (x *Op) GetMadeFrom() uint64 {
-	if x != nil {
-		return x.MadeFrom
-	}
-	return 0
-}
-
 func (x *Op) GetFirst() *FirstCommit {
 	if x != nil {
 		return x.First
@@ -1439,8 +1415,6 @@ type Block struct {
 	Data          []byte                 `protobuf:"bytes,2,opt,name=data,proto3" json:"data,omitempty"`              // The block, or the patch's ranges joined together.
 	Compressed    bool                   `protobuf:"varint,3,opt,name=compressed,proto3" json:"compressed,omitempty"` // data is a zstd frame.
 	Patch         *Patch                 `protobuf:"bytes,4,opt,name=patch,proto3" json:"patch,omitempty"`
-	Proof         []byte                 `protobuf:"bytes,200,opt,name=proof,proto3" json:"proof,omitempty"`                  // If set, data is only the part that a GetBlockRequest named.
-	SentNs        int64                  `protobuf:"varint,210,opt,name=sent_ns,json=sentNs,proto3" json:"sent_ns,omitempty"` // When a part left, by the gateway's clock.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1501,20 +1475,6 @@ func (x *Block) GetPatch() *Patch {
 		return x.Patch
 	}
 	return nil
-}
-
-func (x *Block) GetProof() []byte {
-	if x != nil {
-		return x.Proof
-	}
-	return nil
-}
-
-func (x *Block) GetSentNs() int64 {
-	if x != nil {
-		return x.SentNs
-	}
-	return 0
 }
 
 // Patch makes a block from `base`: cut or zero-extend it to `size`, then
@@ -1732,13 +1692,12 @@ var File_model_proto protoreflect.FileDescriptor
 
 const file_model_proto_rawDesc = "" +
 	"\n" +
-	"\vmodel.proto\x12\x05vouch\"o\n" +
+	"\vmodel.proto\x12\x05vouch\"V\n" +
 	"\aContent\x12\x12\n" +
 	"\x04size\x18\x01 \x01(\x04R\x04size\x12\x16\n" +
 	"\x06hashes\x18\x02 \x01(\fR\x06hashes\x12\x1f\n" +
 	"\vlink_target\x18\x03 \x01(\fR\n" +
-	"linkTarget\x12\x17\n" +
-	"\x06sheets\x18\xc8\x01 \x03(\fR\x06sheets\"a\n" +
+	"linkTarget\"a\n" +
 	"\n" +
 	"Attributes\x12\x12\n" +
 	"\x04mode\x18\x01 \x01(\rR\x04mode\x12\x19\n" +
@@ -1749,7 +1708,7 @@ const file_model_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\fR\x05value\"9\n" +
 	"\x05Place\x12\x1c\n" +
 	"\tdirectory\x18\x01 \x01(\x06R\tdirectory\x12\x12\n" +
-	"\x04name\x18\x02 \x01(\fR\x04name\"\xbd\x05\n" +
+	"\x04name\x18\x02 \x01(\fR\x04name\"\x9f\x05\n" +
 	"\bRevision\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\fR\x02id\x12\x16\n" +
@@ -1776,8 +1735,7 @@ const file_model_proto_rawDesc = "" +
 	"\x04fork\x18Z \x01(\x04R\x04fork\x12\"\n" +
 	"\x05doubt\x183 \x01(\v2\f.vouch.DoubtR\x05doubt\x12\"\n" +
 	"\x05purge\x18n \x01(\v2\f.vouch.PurgeR\x05purge\x12 \n" +
-	"\x04lost\x18\xbe\x01 \x01(\v2\v.vouch.LostR\x04lost\x12\x1c\n" +
-	"\tmade_from\x18\xc8\x01 \x01(\x06R\bmadeFrom\x12)\n" +
+	"\x04lost\x18\xbe\x01 \x01(\v2\v.vouch.LostR\x04lost\x12)\n" +
 	"\x05first\x18\xaa\x01 \x01(\v2\x12.vouch.FirstCommitR\x05first\"\xe0\x01\n" +
 	"\x05Doubt\x12\x16\n" +
 	"\x06reason\x18\x01 \x01(\tR\x06reason\x12\x16\n" +
@@ -1807,7 +1765,7 @@ const file_model_proto_rawDesc = "" +
 	"\x05place\x18\x02 \x01(\x04R\x05place\x12\x12\n" +
 	"\x04mode\x18\x03 \x01(\x04R\x04mode\x12\x14\n" +
 	"\x05mtime\x18\x04 \x01(\x04R\x05mtime\x12\x16\n" +
-	"\x06xattrs\x18\x05 \x01(\x04R\x06xattrs\"\xf7\x06\n" +
+	"\x06xattrs\x18\x05 \x01(\x04R\x06xattrs\"\xd9\x06\n" +
 	"\x02Op\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\"\n" +
 	"\x04verb\x18\x02 \x01(\x0e2\x0e.vouch.Op.VerbR\x04verb\x12\x12\n" +
@@ -1837,8 +1795,7 @@ const file_model_proto_rawDesc = "" +
 	"apart_from\x18\x1b \x01(\x06R\tapartFrom\x12\x16\n" +
 	"\x06remade\x18\x1a \x01(\x06R\x06remade\x12\x14\n" +
 	"\x05moved\x18n \x01(\bR\x05moved\x12 \n" +
-	"\x04lost\x18\xbe\x01 \x01(\v2\v.vouch.LostR\x04lost\x12\x1c\n" +
-	"\tmade_from\x18\xc8\x01 \x01(\x06R\bmadeFrom\x12)\n" +
+	"\x04lost\x18\xbe\x01 \x01(\v2\v.vouch.LostR\x04lost\x12)\n" +
 	"\x05first\x18\xaa\x01 \x01(\v2\x12.vouch.FirstCommitR\x05first\"G\n" +
 	"\x04Verb\x12\n" +
 	"\n" +
@@ -1866,16 +1823,14 @@ const file_model_proto_rawDesc = "" +
 	"\x06Cursor\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\fR\brevision\x12\x17\n" +
-	"\atime_ns\x18\x03 \x01(\x10R\x06timeNs\"\xa4\x01\n" +
+	"\atime_ns\x18\x03 \x01(\x10R\x06timeNs\"s\n" +
 	"\x05Block\x12\x12\n" +
 	"\x04hash\x18\x01 \x01(\fR\x04hash\x12\x12\n" +
 	"\x04data\x18\x02 \x01(\fR\x04data\x12\x1e\n" +
 	"\n" +
 	"compressed\x18\x03 \x01(\bR\n" +
 	"compressed\x12\"\n" +
-	"\x05patch\x18\x04 \x01(\v2\f.vouch.PatchR\x05patch\x12\x15\n" +
-	"\x05proof\x18\xc8\x01 \x01(\fR\x05proof\x12\x18\n" +
-	"\asent_ns\x18\xd2\x01 \x01(\x03R\x06sentNs\"U\n" +
+	"\x05patch\x18\x04 \x01(\v2\f.vouch.PatchR\x05patch\"U\n" +
 	"\x05Patch\x12\x12\n" +
 	"\x04base\x18\x01 \x01(\fR\x04base\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\rR\x04size\x12$\n" +

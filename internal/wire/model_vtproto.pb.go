@@ -37,15 +37,6 @@ func (m *Content) CloneVT() *Content {
 		copy(tmpBytes, rhs)
 		r.LinkTarget = tmpBytes
 	}
-	if rhs := m.Sheets; rhs != nil {
-		tmpContainer := make([][]byte, len(rhs))
-		for k, v := range rhs {
-			tmpBytes := make([]byte, len(v))
-			copy(tmpBytes, v)
-			tmpContainer[k] = tmpBytes
-		}
-		r.Sheets = tmpContainer
-	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -153,7 +144,6 @@ func (m *Revision) CloneVT() *Revision {
 	r.Doubt = m.Doubt.CloneVT()
 	r.Purge = m.Purge.CloneVT()
 	r.Lost = m.Lost.CloneVT()
-	r.MadeFrom = m.MadeFrom
 	r.First = m.First.CloneVT()
 	if rhs := m.Id; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
@@ -331,7 +321,6 @@ func (m *Op) CloneVT() *Op {
 	r.Remade = m.Remade
 	r.Moved = m.Moved
 	r.Lost = m.Lost.CloneVT()
-	r.MadeFrom = m.MadeFrom
 	r.First = m.First.CloneVT()
 	if rhs := m.Id; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
@@ -415,7 +404,6 @@ func (m *Block) CloneVT() *Block {
 	r := new(Block)
 	r.Compressed = m.Compressed
 	r.Patch = m.Patch.CloneVT()
-	r.SentNs = m.SentNs
 	if rhs := m.Hash; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -425,11 +413,6 @@ func (m *Block) CloneVT() *Block {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
 		r.Data = tmpBytes
-	}
-	if rhs := m.Proof; rhs != nil {
-		tmpBytes := make([]byte, len(rhs))
-		copy(tmpBytes, rhs)
-		r.Proof = tmpBytes
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -538,15 +521,6 @@ func (this *Content) EqualVT(that *Content) bool {
 	}
 	if string(this.LinkTarget) != string(that.LinkTarget) {
 		return false
-	}
-	if len(this.Sheets) != len(that.Sheets) {
-		return false
-	}
-	for i, vx := range this.Sheets {
-		vy := that.Sheets[i]
-		if string(vx) != string(vy) {
-			return false
-		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -711,9 +685,6 @@ func (this *Revision) EqualVT(that *Revision) bool {
 		return false
 	}
 	if !this.Lost.EqualVT(that.Lost) {
-		return false
-	}
-	if this.MadeFrom != that.MadeFrom {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -968,9 +939,6 @@ func (this *Op) EqualVT(that *Op) bool {
 	if !this.Lost.EqualVT(that.Lost) {
 		return false
 	}
-	if this.MadeFrom != that.MadeFrom {
-		return false
-	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1059,12 +1027,6 @@ func (this *Block) EqualVT(that *Block) bool {
 		return false
 	}
 	if !this.Patch.EqualVT(that.Patch) {
-		return false
-	}
-	if string(this.Proof) != string(that.Proof) {
-		return false
-	}
-	if this.SentNs != that.SentNs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1208,17 +1170,6 @@ func (m *Content) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
-	}
-	if len(m.Sheets) > 0 {
-		for iNdEx := len(m.Sheets) - 1; iNdEx >= 0; iNdEx-- {
-			i -= len(m.Sheets[iNdEx])
-			copy(dAtA[i:], m.Sheets[iNdEx])
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Sheets[iNdEx])))
-			i--
-			dAtA[i] = 0xc
-			i--
-			dAtA[i] = 0xc2
-		}
 	}
 	if len(m.LinkTarget) > 0 {
 		i -= len(m.LinkTarget)
@@ -1419,14 +1370,6 @@ func (m *Revision) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
-	}
-	if m.MadeFrom != 0 {
-		i -= 8
-		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.MadeFrom))
-		i--
-		dAtA[i] = 0xc
-		i--
-		dAtA[i] = 0xc1
 	}
 	if m.Lost != nil {
 		size, err := m.Lost.MarshalToSizedBufferVT(dAtA[:i])
@@ -1969,14 +1912,6 @@ func (m *Op) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.MadeFrom != 0 {
-		i -= 8
-		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.MadeFrom))
-		i--
-		dAtA[i] = 0xc
-		i--
-		dAtA[i] = 0xc1
-	}
 	if m.Lost != nil {
 		size, err := m.Lost.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -2372,22 +2307,6 @@ func (m *Block) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.SentNs != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SentNs))
-		i--
-		dAtA[i] = 0xd
-		i--
-		dAtA[i] = 0x90
-	}
-	if len(m.Proof) > 0 {
-		i -= len(m.Proof)
-		copy(dAtA[i:], m.Proof)
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Proof)))
-		i--
-		dAtA[i] = 0xc
-		i--
-		dAtA[i] = 0xc2
-	}
 	if m.Patch != nil {
 		size, err := m.Patch.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -2628,12 +2547,6 @@ func (m *Content) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if len(m.Sheets) > 0 {
-		for _, b := range m.Sheets {
-			l = len(b)
-			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
-		}
-	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2779,9 +2692,6 @@ func (m *Revision) SizeVT() (n int) {
 	if m.Lost != nil {
 		l = m.Lost.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
-	if m.MadeFrom != 0 {
-		n += 10
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3006,9 +2916,6 @@ func (m *Op) SizeVT() (n int) {
 		l = m.Lost.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if m.MadeFrom != 0 {
-		n += 10
-	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3087,13 +2994,6 @@ func (m *Block) SizeVT() (n int) {
 	if m.Patch != nil {
 		l = m.Patch.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
-	l = len(m.Proof)
-	if l > 0 {
-		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
-	if m.SentNs != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.SentNs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3282,38 +3182,6 @@ func (m *Content) UnmarshalVT(dAtA []byte) error {
 			if m.LinkTarget == nil {
 				m.LinkTarget = []byte{}
 			}
-			iNdEx = postIndex
-		case 200:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Sheets", wireType)
-			}
-			var byteLen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				byteLen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if byteLen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + byteLen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.Sheets = append(m.Sheets, make([]byte, postIndex-iNdEx))
-			copy(m.Sheets[len(m.Sheets)-1], dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
@@ -4303,16 +4171,6 @@ func (m *Revision) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
-		case 200:
-			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field MadeFrom", wireType)
-			}
-			m.MadeFrom = 0
-			if (iNdEx + 8) > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.MadeFrom = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5719,16 +5577,6 @@ func (m *Op) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
-		case 200:
-			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field MadeFrom", wireType)
-			}
-			m.MadeFrom = 0
-			if (iNdEx + 8) > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.MadeFrom = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6237,59 +6085,6 @@ func (m *Block) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
-		case 200:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Proof", wireType)
-			}
-			var byteLen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				byteLen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if byteLen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + byteLen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.Proof = append(m.Proof[:0], dAtA[iNdEx:postIndex]...)
-			if m.Proof == nil {
-				m.Proof = []byte{}
-			}
-			iNdEx = postIndex
-		case 210:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field SentNs", wireType)
-			}
-			m.SentNs = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.SentNs |= int64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6808,37 +6603,6 @@ func (m *Content) UnmarshalVTUnsafe(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.LinkTarget = dAtA[iNdEx:postIndex]
-			iNdEx = postIndex
-		case 200:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Sheets", wireType)
-			}
-			var byteLen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				byteLen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if byteLen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + byteLen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.Sheets = append(m.Sheets, dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
@@ -7818,16 +7582,6 @@ func (m *Revision) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
-		case 200:
-			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field MadeFrom", wireType)
-			}
-			m.MadeFrom = 0
-			if (iNdEx + 8) > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.MadeFrom = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9241,16 +8995,6 @@ func (m *Op) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
-		case 200:
-			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field MadeFrom", wireType)
-			}
-			m.MadeFrom = 0
-			if (iNdEx + 8) > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.MadeFrom = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9748,56 +9492,6 @@ func (m *Block) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
-		case 200:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Proof", wireType)
-			}
-			var byteLen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				byteLen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if byteLen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + byteLen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.Proof = dAtA[iNdEx:postIndex]
-			iNdEx = postIndex
-		case 210:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field SentNs", wireType)
-			}
-			m.SentNs = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.SentNs |= int64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -8,7 +8,7 @@ var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 func (op *Op) Checksum() uint32 {
 	covered := Op{
 		Id: op.Id, Verb: op.Verb, File: op.File, Parent: op.Parent, Kind: op.Kind,
-		Place: op.Place, Attributes: op.Attributes, Content: op.Content.Unfolded(),
+		Place: op.Place, Attributes: op.Attributes, Content: op.Content,
 	}
 	encoded, _ := covered.MarshalVT() // It fails only for foreign message types.
 	return crc32.Checksum(encoded, castagnoli)

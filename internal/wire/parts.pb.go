@@ -471,164 +471,6 @@ func (x *Part) GetProof() []byte {
 	return nil
 }
 
-// Join says that a block is not stored itself. It is these segments in a row, each of which is an ordinary block.
-type Join struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Hash          []byte                 `protobuf:"bytes,1,opt,name=hash,proto3" json:"hash,omitempty"`
-	Segments      []byte                 `protobuf:"bytes,2,opt,name=segments,proto3" json:"segments,omitempty"` // Their hashes.
-	Lengths       []uint32               `protobuf:"varint,3,rep,packed,name=lengths,proto3" json:"lengths,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Join) Reset() {
-	*x = Join{}
-	mi := &file_parts_proto_msgTypes[7]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Join) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Join) ProtoMessage() {}
-
-func (x *Join) ProtoReflect() protoreflect.Message {
-	mi := &file_parts_proto_msgTypes[7]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Join.ProtoReflect.Descriptor instead.
-func (*Join) Descriptor() ([]byte, []int) {
-	return file_parts_proto_rawDescGZIP(), []int{7}
-}
-
-func (x *Join) GetHash() []byte {
-	if x != nil {
-		return x.Hash
-	}
-	return nil
-}
-
-func (x *Join) GetSegments() []byte {
-	if x != nil {
-		return x.Segments
-	}
-	return nil
-}
-
-func (x *Join) GetLengths() []uint32 {
-	if x != nil {
-		return x.Lengths
-	}
-	return nil
-}
-
-// JoinsRequest is answered with the Join of each block that has one, and for a segment, the last few that had it.
-type JoinsRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Folder        uint64                 `protobuf:"varint,1,opt,name=folder,proto3" json:"folder,omitempty"`
-	Hashes        []byte                 `protobuf:"bytes,2,opt,name=hashes,proto3" json:"hashes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *JoinsRequest) Reset() {
-	*x = JoinsRequest{}
-	mi := &file_parts_proto_msgTypes[8]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *JoinsRequest) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*JoinsRequest) ProtoMessage() {}
-
-func (x *JoinsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_parts_proto_msgTypes[8]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use JoinsRequest.ProtoReflect.Descriptor instead.
-func (*JoinsRequest) Descriptor() ([]byte, []int) {
-	return file_parts_proto_rawDescGZIP(), []int{8}
-}
-
-func (x *JoinsRequest) GetFolder() uint64 {
-	if x != nil {
-		return x.Folder
-	}
-	return 0
-}
-
-func (x *JoinsRequest) GetHashes() []byte {
-	if x != nil {
-		return x.Hashes
-	}
-	return nil
-}
-
-type JoinsReply struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Joins         []*Join                `protobuf:"bytes,1,rep,name=joins,proto3" json:"joins,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *JoinsReply) Reset() {
-	*x = JoinsReply{}
-	mi := &file_parts_proto_msgTypes[9]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *JoinsReply) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*JoinsReply) ProtoMessage() {}
-
-func (x *JoinsReply) ProtoReflect() protoreflect.Message {
-	mi := &file_parts_proto_msgTypes[9]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use JoinsReply.ProtoReflect.Descriptor instead.
-func (*JoinsReply) Descriptor() ([]byte, []int) {
-	return file_parts_proto_rawDescGZIP(), []int{9}
-}
-
-func (x *JoinsReply) GetJoins() []*Join {
-	if x != nil {
-		return x.Joins
-	}
-	return nil
-}
-
 var File_parts_proto protoreflect.FileDescriptor
 
 const file_parts_proto_rawDesc = "" +
@@ -666,17 +508,7 @@ const file_parts_proto_rawDesc = "" +
 	"\x06length\x18\x05 \x01(\rR\x06length\"0\n" +
 	"\x04Part\x12\x12\n" +
 	"\x04data\x18\x01 \x01(\fR\x04data\x12\x14\n" +
-	"\x05proof\x18\x02 \x01(\fR\x05proof\"P\n" +
-	"\x04Join\x12\x12\n" +
-	"\x04hash\x18\x01 \x01(\fR\x04hash\x12\x1a\n" +
-	"\bsegments\x18\x02 \x01(\fR\bsegments\x12\x18\n" +
-	"\alengths\x18\x03 \x03(\rR\alengths\">\n" +
-	"\fJoinsRequest\x12\x16\n" +
-	"\x06folder\x18\x01 \x01(\x04R\x06folder\x12\x16\n" +
-	"\x06hashes\x18\x02 \x01(\fR\x06hashes\"/\n" +
-	"\n" +
-	"JoinsReply\x12!\n" +
-	"\x05joins\x18\x01 \x03(\v2\v.vouch.JoinR\x05joinsB\x15Z\x13vouch/internal/wireb\x06proto3"
+	"\x05proof\x18\x02 \x01(\fR\x05proofB\x15Z\x13vouch/internal/wireb\x06proto3"
 
 var (
 	file_parts_proto_rawDescOnce sync.Once
@@ -690,7 +522,7 @@ func file_parts_proto_rawDescGZIP() []byte {
 	return file_parts_proto_rawDescData
 }
 
-var file_parts_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_parts_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_parts_proto_goTypes = []any{
 	(*Splice)(nil),           // 0: vouch.Splice
 	(*SpliceSource)(nil),     // 1: vouch.SpliceSource
@@ -699,20 +531,16 @@ var file_parts_proto_goTypes = []any{
 	(*GetSpliceRequest)(nil), // 4: vouch.GetSpliceRequest
 	(*PartRequest)(nil),      // 5: vouch.PartRequest
 	(*Part)(nil),             // 6: vouch.Part
-	(*Join)(nil),             // 7: vouch.Join
-	(*JoinsRequest)(nil),     // 8: vouch.JoinsRequest
-	(*JoinsReply)(nil),       // 9: vouch.JoinsReply
 }
 var file_parts_proto_depIdxs = []int32{
 	1, // 0: vouch.Splice.sources:type_name -> vouch.SpliceSource
 	2, // 1: vouch.Splice.stretches:type_name -> vouch.Stretch
 	0, // 2: vouch.PutSpliceRequest.splice:type_name -> vouch.Splice
-	7, // 3: vouch.JoinsReply.joins:type_name -> vouch.Join
-	4, // [4:4] is the sub-list for method output_type
-	4, // [4:4] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	3, // [3:3] is the sub-list for method output_type
+	3, // [3:3] is the sub-list for method input_type
+	3, // [3:3] is the sub-list for extension type_name
+	3, // [3:3] is the sub-list for extension extendee
+	0, // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_parts_proto_init() }
@@ -726,7 +554,7 @@ func file_parts_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_parts_proto_rawDesc), len(file_parts_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   10,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -29,7 +29,7 @@ func (m *ClusterMap) ForDevices() *ClusterMap {
 	listed := &ClusterMap{Version: m.GetVersion(), Trust: m.GetTrust().ForDevices()}
 	for _, server := range m.GetServers() {
 		if server.Role == string(identity.Gateway) {
-			listed.Servers = append(listed.Servers, &Server{Name: server.Name, Role: server.Role, Address: server.Address, Zone: server.Zone, PublicKey: server.PublicKey, NextKey: server.NextKey})
+			listed.Servers = append(listed.Servers, &Server{Name: server.Name, Role: server.Role, PublicKey: server.PublicKey, NextKey: server.NextKey})
 		}
 	}
 	return listed

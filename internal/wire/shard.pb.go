@@ -25,21 +25,18 @@ const (
 
 // ShardCommit is a commit whose blocks a gateway has confirmed on two servers.
 type ShardCommit struct {
-	state     protoimpl.MessageState `protogen:"open.v1"`
-	Folder    uint64                 `protobuf:"varint,1,opt,name=folder,proto3" json:"folder,omitempty"`
-	Device    string                 `protobuf:"bytes,2,opt,name=device,proto3" json:"device,omitempty"`
-	Ops       []*Op                  `protobuf:"bytes,3,rep,name=ops,proto3" json:"ops,omitempty"`
-	Epoch     uint64                 `protobuf:"varint,4,opt,name=epoch,proto3" json:"epoch,omitempty"`                           // The lowest stamp among the confirmations.
-	Unstamped []byte                 `protobuf:"bytes,5,opt,name=unstamped,proto3" json:"unstamped,omitempty"`                    // Hashes only checked for presence; they must still be retained.
-	SentNs    int64                  `protobuf:"fixed64,6,opt,name=sent_ns,json=sentNs,proto3" json:"sent_ns,omitempty"`          // As in CommitRequest.
-	Looks     []uint64               `protobuf:"fixed64,14,rep,packed,name=looks,proto3" json:"looks,omitempty"`                  // A brake.Look for each op, or none.
-	BrakeUsed int64                  `protobuf:"varint,15,opt,name=brake_used,json=brakeUsed,proto3" json:"brake_used,omitempty"` // What the device has used of its thresholds in other folders, as in Brake.
-	Ticket    *uint64                `protobuf:"varint,41,opt,name=ticket,proto3,oneof" json:"ticket,omitempty"`                  // As in CommitRequest.
-	Cursor    *Cursor                `protobuf:"bytes,150,opt,name=cursor,proto3" json:"cursor,omitempty"`                        // As in CommitRequest.
-	User      string                 `protobuf:"bytes,160,opt,name=user,proto3" json:"user,omitempty"`                            // As in Revision.
-	// The segments of each have been stamped, or if it has none, the block itself. A joined block is also in
-	// unstamped, so that a shard of an earlier format sends the commit back.
-	Joins         []*Join `protobuf:"bytes,200,rep,name=joins,proto3" json:"joins,omitempty"`
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Folder        uint64                 `protobuf:"varint,1,opt,name=folder,proto3" json:"folder,omitempty"`
+	Device        string                 `protobuf:"bytes,2,opt,name=device,proto3" json:"device,omitempty"`
+	Ops           []*Op                  `protobuf:"bytes,3,rep,name=ops,proto3" json:"ops,omitempty"`
+	Epoch         uint64                 `protobuf:"varint,4,opt,name=epoch,proto3" json:"epoch,omitempty"`                           // The lowest stamp among the confirmations.
+	Unstamped     []byte                 `protobuf:"bytes,5,opt,name=unstamped,proto3" json:"unstamped,omitempty"`                    // Hashes only checked for presence; they must still be retained.
+	SentNs        int64                  `protobuf:"fixed64,6,opt,name=sent_ns,json=sentNs,proto3" json:"sent_ns,omitempty"`          // As in CommitRequest.
+	Looks         []uint64               `protobuf:"fixed64,14,rep,packed,name=looks,proto3" json:"looks,omitempty"`                  // A brake.Look for each op, or none.
+	BrakeUsed     int64                  `protobuf:"varint,15,opt,name=brake_used,json=brakeUsed,proto3" json:"brake_used,omitempty"` // What the device has used of its thresholds in other folders, as in Brake.
+	Ticket        *uint64                `protobuf:"varint,41,opt,name=ticket,proto3,oneof" json:"ticket,omitempty"`                  // As in CommitRequest.
+	Cursor        *Cursor                `protobuf:"bytes,150,opt,name=cursor,proto3" json:"cursor,omitempty"`                        // As in CommitRequest.
+	User          string                 `protobuf:"bytes,160,opt,name=user,proto3" json:"user,omitempty"`                            // As in Revision.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -151,17 +148,9 @@ func (x *ShardCommit) GetUser() string {
 	return ""
 }
 
-func (x *ShardCommit) GetJoins() []*Join {
-	if x != nil {
-		return x.Joins
-	}
-	return nil
-}
-
 type ShardCommitReply struct {
-	state      protoimpl.MessageState `protogen:"open.v1"`
-	TakesJoins bool                   `protobuf:"varint,200,opt,name=takes_joins,json=takesJoins,proto3" json:"takes_joins,omitempty"` // The commit had some, and the shard knew what they are.
-	Outcomes   []*Outcome             `protobuf:"bytes,1,rep,name=outcomes,proto3" json:"outcomes,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Outcomes []*Outcome             `protobuf:"bytes,1,rep,name=outcomes,proto3" json:"outcomes,omitempty"`
 	// Nothing was committed: the epoch is below the floor, or an unstamped block
 	// is no longer retained. Stamp every block with `epoch` and try again.
 	Reconfirm     bool      `protobuf:"varint,2,opt,name=reconfirm,proto3" json:"reconfirm,omitempty"`
@@ -203,13 +192,6 @@ func (x *ShardCommitReply) ProtoReflect() protoreflect.Message {
 // Deprecated: Use ShardCommitReply.ProtoReflect.Descriptor instead.
 func (*ShardCommitReply) Descriptor() ([]byte, []int) {
 	return file_shard_proto_rawDescGZIP(), []int{1}
-}
-
-func (x *ShardCommitReply) GetTakesJoins() bool {
-	if x != nil {
-		return x.TakesJoins
-	}
-	return false
 }
 
 func (x *ShardCommitReply) GetOutcomes() []*Outcome {
@@ -326,7 +308,6 @@ type LogRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Folder        uint64                 `protobuf:"varint,1,opt,name=folder,proto3" json:"folder,omitempty"`
 	After         *Cursor                `protobuf:"bytes,2,opt,name=after,proto3" json:"after,omitempty"`
-	MaySkip       bool                   `protobuf:"varint,210,opt,name=may_skip,json=maySkip,proto3" json:"may_skip,omitempty"` // The asker would rather take a snapshot than read a log that is mostly dead.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -373,13 +354,6 @@ func (x *LogRequest) GetAfter() *Cursor {
 		return x.After
 	}
 	return nil
-}
-
-func (x *LogRequest) GetMaySkip() bool {
-	if x != nil {
-		return x.MaySkip
-	}
-	return false
 }
 
 type LogReply struct {
@@ -1304,7 +1278,7 @@ var File_shard_proto protoreflect.FileDescriptor
 
 const file_shard_proto_rawDesc = "" +
 	"\n" +
-	"\vshard.proto\x12\x05vouch\x1a\vmodel.proto\x1a\vbrake.proto\x1a\rhistory.proto\x1a\vlocks.proto\x1a\vparts.proto\"\xe5\x02\n" +
+	"\vshard.proto\x12\x05vouch\x1a\vmodel.proto\x1a\vbrake.proto\x1a\rhistory.proto\x1a\vlocks.proto\"\xc1\x02\n" +
 	"\vShardCommit\x12\x16\n" +
 	"\x06folder\x18\x01 \x01(\x04R\x06folder\x12\x16\n" +
 	"\x06device\x18\x02 \x01(\tR\x06device\x12\x1b\n" +
@@ -1317,12 +1291,9 @@ const file_shard_proto_rawDesc = "" +
 	"brake_used\x18\x0f \x01(\x03R\tbrakeUsed\x12\x1b\n" +
 	"\x06ticket\x18) \x01(\x04H\x00R\x06ticket\x88\x01\x01\x12&\n" +
 	"\x06cursor\x18\x96\x01 \x01(\v2\r.vouch.CursorR\x06cursor\x12\x13\n" +
-	"\x04user\x18\xa0\x01 \x01(\tR\x04user\x12\"\n" +
-	"\x05joins\x18\xc8\x01 \x03(\v2\v.vouch.JoinR\x05joinsB\t\n" +
-	"\a_ticket\"\xb8\x02\n" +
-	"\x10ShardCommitReply\x12 \n" +
-	"\vtakes_joins\x18\xc8\x01 \x01(\bR\n" +
-	"takesJoins\x12*\n" +
+	"\x04user\x18\xa0\x01 \x01(\tR\x04userB\t\n" +
+	"\a_ticket\"\x96\x02\n" +
+	"\x10ShardCommitReply\x12*\n" +
 	"\boutcomes\x18\x01 \x03(\v2\x0e.vouch.OutcomeR\boutcomes\x12\x1c\n" +
 	"\treconfirm\x18\x02 \x01(\bR\treconfirm\x12\x14\n" +
 	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x12+\n" +
@@ -1333,12 +1304,11 @@ const file_shard_proto_rawDesc = "" +
 	"\bdiverged\x18\x96\x01 \x01(\bR\bdiverged\"<\n" +
 	"\bDeferral\x12\x16\n" +
 	"\x06reason\x18\x01 \x01(\tR\x06reason\x12\x18\n" +
-	"\amessage\x18\x02 \x01(\tR\amessage\"e\n" +
+	"\amessage\x18\x02 \x01(\tR\amessage\"I\n" +
 	"\n" +
 	"LogRequest\x12\x16\n" +
 	"\x06folder\x18\x01 \x01(\x04R\x06folder\x12#\n" +
-	"\x05after\x18\x02 \x01(\v2\r.vouch.CursorR\x05after\x12\x1a\n" +
-	"\bmay_skip\x18\xd2\x01 \x01(\bR\amaySkip\"t\n" +
+	"\x05after\x18\x02 \x01(\v2\r.vouch.CursorR\x05after\"t\n" +
 	"\bLogReply\x12-\n" +
 	"\trevisions\x18\x01 \x03(\v2\x0f.vouch.RevisionR\trevisions\x12\x12\n" +
 	"\x04more\x18\x02 \x01(\bR\x04more\x12%\n" +
@@ -1440,34 +1410,32 @@ var file_shard_proto_goTypes = []any{
 	(*GroupStatus)(nil),      // 18: vouch.GroupStatus
 	(*Op)(nil),               // 19: vouch.Op
 	(*Cursor)(nil),           // 20: vouch.Cursor
-	(*Join)(nil),             // 21: vouch.Join
-	(*Outcome)(nil),          // 22: vouch.Outcome
-	(*Brake)(nil),            // 23: vouch.Brake
-	(*Revision)(nil),         // 24: vouch.Revision
-	(*LockNews)(nil),         // 25: vouch.LockNews
-	(*HistoryMark)(nil),      // 26: vouch.HistoryMark
+	(*Outcome)(nil),          // 21: vouch.Outcome
+	(*Brake)(nil),            // 22: vouch.Brake
+	(*Revision)(nil),         // 23: vouch.Revision
+	(*LockNews)(nil),         // 24: vouch.LockNews
+	(*HistoryMark)(nil),      // 25: vouch.HistoryMark
 }
 var file_shard_proto_depIdxs = []int32{
 	19, // 0: vouch.ShardCommit.ops:type_name -> vouch.Op
 	20, // 1: vouch.ShardCommit.cursor:type_name -> vouch.Cursor
-	21, // 2: vouch.ShardCommit.joins:type_name -> vouch.Join
-	22, // 3: vouch.ShardCommitReply.outcomes:type_name -> vouch.Outcome
-	2,  // 4: vouch.ShardCommitReply.deferral:type_name -> vouch.Deferral
-	23, // 5: vouch.ShardCommitReply.brake:type_name -> vouch.Brake
-	20, // 6: vouch.LogRequest.after:type_name -> vouch.Cursor
-	24, // 7: vouch.LogReply.revisions:type_name -> vouch.Revision
-	8,  // 8: vouch.ShardEvent.commits:type_name -> vouch.FolderCommit
-	24, // 9: vouch.FolderCommit.revisions:type_name -> vouch.Revision
-	25, // 10: vouch.FolderCommit.locks:type_name -> vouch.LockNews
-	0,  // 11: vouch.CommitBatch.commits:type_name -> vouch.ShardCommit
-	1,  // 12: vouch.CommitBatchReply.replies:type_name -> vouch.ShardCommitReply
-	26, // 13: vouch.CommitBatchReply.mark:type_name -> vouch.HistoryMark
-	18, // 14: vouch.MetaStatus.groups:type_name -> vouch.GroupStatus
-	15, // [15:15] is the sub-list for method output_type
-	15, // [15:15] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	21, // 2: vouch.ShardCommitReply.outcomes:type_name -> vouch.Outcome
+	2,  // 3: vouch.ShardCommitReply.deferral:type_name -> vouch.Deferral
+	22, // 4: vouch.ShardCommitReply.brake:type_name -> vouch.Brake
+	20, // 5: vouch.LogRequest.after:type_name -> vouch.Cursor
+	23, // 6: vouch.LogReply.revisions:type_name -> vouch.Revision
+	8,  // 7: vouch.ShardEvent.commits:type_name -> vouch.FolderCommit
+	23, // 8: vouch.FolderCommit.revisions:type_name -> vouch.Revision
+	24, // 9: vouch.FolderCommit.locks:type_name -> vouch.LockNews
+	0,  // 10: vouch.CommitBatch.commits:type_name -> vouch.ShardCommit
+	1,  // 11: vouch.CommitBatchReply.replies:type_name -> vouch.ShardCommitReply
+	25, // 12: vouch.CommitBatchReply.mark:type_name -> vouch.HistoryMark
+	18, // 13: vouch.MetaStatus.groups:type_name -> vouch.GroupStatus
+	14, // [14:14] is the sub-list for method output_type
+	14, // [14:14] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_shard_proto_init() }
@@ -1479,7 +1447,6 @@ func file_shard_proto_init() {
 	file_brake_proto_init()
 	file_history_proto_init()
 	file_locks_proto_init()
-	file_parts_proto_init()
 	file_shard_proto_msgTypes[0].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -54,13 +54,6 @@ func (m *ShardCommit) CloneVT() *ShardCommit {
 		tmpVal := *rhs
 		r.Ticket = &tmpVal
 	}
-	if rhs := m.Joins; rhs != nil {
-		tmpContainer := make([]*Join, len(rhs))
-		for k, v := range rhs {
-			tmpContainer[k] = v.CloneVT()
-		}
-		r.Joins = tmpContainer
-	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -77,7 +70,6 @@ func (m *ShardCommitReply) CloneVT() *ShardCommitReply {
 		return (*ShardCommitReply)(nil)
 	}
 	r := new(ShardCommitReply)
-	r.TakesJoins = m.TakesJoins
 	r.Reconfirm = m.Reconfirm
 	r.Epoch = m.Epoch
 	r.Deferral = m.Deferral.CloneVT()
@@ -128,7 +120,6 @@ func (m *LogRequest) CloneVT() *LogRequest {
 	r := new(LogRequest)
 	r.Folder = m.Folder
 	r.After = m.After.CloneVT()
-	r.MaySkip = m.MaySkip
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -549,23 +540,6 @@ func (this *ShardCommit) EqualVT(that *ShardCommit) bool {
 	if this.User != that.User {
 		return false
 	}
-	if len(this.Joins) != len(that.Joins) {
-		return false
-	}
-	for i, vx := range this.Joins {
-		vy := that.Joins[i]
-		if p, q := vx, vy; p != q {
-			if p == nil {
-				p = &Join{}
-			}
-			if q == nil {
-				q = &Join{}
-			}
-			if !p.EqualVT(q) {
-				return false
-			}
-		}
-	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -620,9 +594,6 @@ func (this *ShardCommitReply) EqualVT(that *ShardCommitReply) bool {
 	if this.Diverged != that.Diverged {
 		return false
 	}
-	if this.TakesJoins != that.TakesJoins {
-		return false
-	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -665,9 +636,6 @@ func (this *LogRequest) EqualVT(that *LogRequest) bool {
 		return false
 	}
 	if !this.After.EqualVT(that.After) {
-		return false
-	}
-	if this.MaySkip != that.MaySkip {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1202,20 +1170,6 @@ func (m *ShardCommit) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if len(m.Joins) > 0 {
-		for iNdEx := len(m.Joins) - 1; iNdEx >= 0; iNdEx-- {
-			size, err := m.Joins[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
-			if err != nil {
-				return 0, err
-			}
-			i -= size
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-			i--
-			dAtA[i] = 0xc
-			i--
-			dAtA[i] = 0xc2
-		}
-	}
 	if len(m.User) > 0 {
 		i -= len(m.User)
 		copy(dAtA[i:], m.User)
@@ -1332,18 +1286,6 @@ func (m *ShardCommitReply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
-	}
-	if m.TakesJoins {
-		i--
-		if m.TakesJoins {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0xc
-		i--
-		dAtA[i] = 0xc0
 	}
 	if m.Diverged {
 		i--
@@ -1500,18 +1442,6 @@ func (m *LogRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
-	}
-	if m.MaySkip {
-		i--
-		if m.MaySkip {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0xd
-		i--
-		dAtA[i] = 0x90
 	}
 	if m.After != nil {
 		size, err := m.After.MarshalToSizedBufferVT(dAtA[:i])
@@ -2420,12 +2350,6 @@ func (m *ShardCommit) SizeVT() (n int) {
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if len(m.Joins) > 0 {
-		for _, e := range m.Joins {
-			l = e.SizeVT()
-			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
-		}
-	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2465,9 +2389,6 @@ func (m *ShardCommitReply) SizeVT() (n int) {
 	if m.Diverged {
 		n += 3
 	}
-	if m.TakesJoins {
-		n += 3
-	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2502,9 +2423,6 @@ func (m *LogRequest) SizeVT() (n int) {
 	if m.After != nil {
 		l = m.After.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
-	if m.MaySkip {
-		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3166,40 +3084,6 @@ func (m *ShardCommit) UnmarshalVT(dAtA []byte) error {
 			}
 			m.User = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
-		case 200:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Joins", wireType)
-			}
-			var msglen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				msglen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if msglen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + msglen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.Joins = append(m.Joins, &Join{})
-			if err := m.Joins[len(m.Joins)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-				return err
-			}
-			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3455,26 +3339,6 @@ func (m *ShardCommitReply) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Diverged = bool(v != 0)
-		case 200:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field TakesJoins", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.TakesJoins = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3696,26 +3560,6 @@ func (m *LogRequest) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
-		case 210:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field MaySkip", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.MaySkip = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6055,40 +5899,6 @@ func (m *ShardCommit) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.User = stringValue
 			iNdEx = postIndex
-		case 200:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Joins", wireType)
-			}
-			var msglen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				msglen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if msglen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + msglen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.Joins = append(m.Joins, &Join{})
-			if err := m.Joins[len(m.Joins)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
-				return err
-			}
-			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6344,26 +6154,6 @@ func (m *ShardCommitReply) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Diverged = bool(v != 0)
-		case 200:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field TakesJoins", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.TakesJoins = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6593,26 +6383,6 @@ func (m *LogRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
-		case 210:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field MaySkip", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.MaySkip = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -130,7 +130,6 @@ type Upload struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Length        uint32                 `protobuf:"varint,1,opt,name=length,proto3" json:"length,omitempty"`
 	TimeNs        int64                  `protobuf:"varint,2,opt,name=time_ns,json=timeNs,proto3" json:"time_ns,omitempty"`
-	Pieces        []byte                 `protobuf:"bytes,3,opt,name=pieces,proto3" json:"pieces,omitempty"` // The hashes of those that its length has paid for.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -179,13 +178,6 @@ func (x *Upload) GetTimeNs() int64 {
 	return 0
 }
 
-func (x *Upload) GetPieces() []byte {
-	if x != nil {
-		return x.Pieces
-	}
-	return nil
-}
-
 // UsageCommand does one of these things to a folder.
 type UsageCommand struct {
 	state                protoimpl.MessageState `protogen:"open.v1"`
@@ -198,7 +190,6 @@ type UsageCommand struct {
 	ForgetUploadsAfterNs *int64                 `protobuf:"varint,7,opt,name=forget_uploads_after_ns,json=forgetUploadsAfterNs,proto3,oneof" json:"forget_uploads_after_ns,omitempty"` // Forget the uploads that are this old.
 	Id                   []byte                 `protobuf:"bytes,20,opt,name=id,proto3" json:"id,omitempty"`                                                                           // With a quota: random, so that a late copy does not undo a later one.
 	Erased               uint64                 `protobuf:"varint,8,opt,name=erased,proto3" json:"erased,omitempty"`                                                                   // As in Usage.
-	PiecesOf             []byte                 `protobuf:"bytes,9,opt,name=pieces_of,json=piecesOf,proto3" json:"pieces_of,omitempty"`                                                // With hashes: the upload that they will be joined into.
 	unknownFields        protoimpl.UnknownFields
 	sizeCache            protoimpl.SizeCache
 }
@@ -294,13 +285,6 @@ func (x *UsageCommand) GetErased() uint64 {
 		return x.Erased
 	}
 	return 0
-}
-
-func (x *UsageCommand) GetPiecesOf() []byte {
-	if x != nil {
-		return x.PiecesOf
-	}
-	return nil
 }
 
 type AdmitReply struct {
@@ -542,11 +526,10 @@ const file_usage_proto_rawDesc = "" +
 	"\x05quota\x18\x05 \x01(\x04R\x05quota\x12\x1c\n" +
 	"\tuncounted\x18\x06 \x01(\x04R\tuncounted\x12\x16\n" +
 	"\x06purges\x18\a \x01(\x04R\x06purges\x12\x16\n" +
-	"\x06erased\x18\b \x01(\x04R\x06erased\"Q\n" +
+	"\x06erased\x18\b \x01(\x04R\x06erased\"9\n" +
 	"\x06Upload\x12\x16\n" +
 	"\x06length\x18\x01 \x01(\rR\x06length\x12\x17\n" +
-	"\atime_ns\x18\x02 \x01(\x03R\x06timeNs\x12\x16\n" +
-	"\x06pieces\x18\x03 \x01(\fR\x06pieces\"\xd3\x02\n" +
+	"\atime_ns\x18\x02 \x01(\x03R\x06timeNs\"\xb6\x02\n" +
 	"\fUsageCommand\x12\x16\n" +
 	"\x06folder\x18\x01 \x01(\x04R\x06folder\x12\x19\n" +
 	"\x05quota\x18\x02 \x01(\x04H\x00R\x05quota\x88\x01\x01\x12\x14\n" +
@@ -556,8 +539,7 @@ const file_usage_proto_rawDesc = "" +
 	"\fdrop_through\x18\x06 \x01(\x04R\vdropThrough\x12:\n" +
 	"\x17forget_uploads_after_ns\x18\a \x01(\x03H\x01R\x14forgetUploadsAfterNs\x88\x01\x01\x12\x0e\n" +
 	"\x02id\x18\x14 \x01(\fR\x02id\x12\x16\n" +
-	"\x06erased\x18\b \x01(\x04R\x06erased\x12\x1b\n" +
-	"\tpieces_of\x18\t \x01(\fR\bpiecesOfB\b\n" +
+	"\x06erased\x18\b \x01(\x04R\x06erasedB\b\n" +
 	"\x06_quotaB\x1a\n" +
 	"\x18_forget_uploads_after_ns\"*\n" +
 	"\n" +

@@ -50,11 +50,6 @@ func (m *Upload) CloneVT() *Upload {
 	r := new(Upload)
 	r.Length = m.Length
 	r.TimeNs = m.TimeNs
-	if rhs := m.Pieces; rhs != nil {
-		tmpBytes := make([]byte, len(rhs))
-		copy(tmpBytes, rhs)
-		r.Pieces = tmpBytes
-	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -97,11 +92,6 @@ func (m *UsageCommand) CloneVT() *UsageCommand {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
 		r.Id = tmpBytes
-	}
-	if rhs := m.PiecesOf; rhs != nil {
-		tmpBytes := make([]byte, len(rhs))
-		copy(tmpBytes, rhs)
-		r.PiecesOf = tmpBytes
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -250,9 +240,6 @@ func (this *Upload) EqualVT(that *Upload) bool {
 	if this.TimeNs != that.TimeNs {
 		return false
 	}
-	if string(this.Pieces) != string(that.Pieces) {
-		return false
-	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -297,9 +284,6 @@ func (this *UsageCommand) EqualVT(that *UsageCommand) bool {
 		return false
 	}
 	if this.Erased != that.Erased {
-		return false
-	}
-	if string(this.PiecesOf) != string(that.PiecesOf) {
 		return false
 	}
 	if string(this.Id) != string(that.Id) {
@@ -532,13 +516,6 @@ func (m *Upload) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if len(m.Pieces) > 0 {
-		i -= len(m.Pieces)
-		copy(dAtA[i:], m.Pieces)
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Pieces)))
-		i--
-		dAtA[i] = 0x1a
-	}
 	if m.TimeNs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TimeNs))
 		i--
@@ -590,13 +567,6 @@ func (m *UsageCommand) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1
 		i--
 		dAtA[i] = 0xa2
-	}
-	if len(m.PiecesOf) > 0 {
-		i -= len(m.PiecesOf)
-		copy(dAtA[i:], m.PiecesOf)
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.PiecesOf)))
-		i--
-		dAtA[i] = 0x4a
 	}
 	if m.Erased != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Erased))
@@ -928,10 +898,6 @@ func (m *Upload) SizeVT() (n int) {
 	if m.TimeNs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.TimeNs))
 	}
-	l = len(m.Pieces)
-	if l > 0 {
-		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -970,10 +936,6 @@ func (m *UsageCommand) SizeVT() (n int) {
 	}
 	if m.Erased != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Erased))
-	}
-	l = len(m.PiecesOf)
-	if l > 0 {
-		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	l = len(m.Id)
 	if l > 0 {
@@ -1331,40 +1293,6 @@ func (m *Upload) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-		case 3:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Pieces", wireType)
-			}
-			var byteLen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				byteLen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if byteLen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + byteLen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.Pieces = append(m.Pieces[:0], dAtA[iNdEx:postIndex]...)
-			if m.Pieces == nil {
-				m.Pieces = []byte{}
-			}
-			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1643,40 +1571,6 @@ func (m *UsageCommand) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-		case 9:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field PiecesOf", wireType)
-			}
-			var byteLen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				byteLen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if byteLen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + byteLen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.PiecesOf = append(m.PiecesOf[:0], dAtA[iNdEx:postIndex]...)
-			if m.PiecesOf == nil {
-				m.PiecesOf = []byte{}
-			}
-			iNdEx = postIndex
 		case 20:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Id", wireType)
@@ -2488,37 +2382,6 @@ func (m *Upload) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
-		case 3:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Pieces", wireType)
-			}
-			var byteLen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				byteLen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if byteLen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + byteLen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.Pieces = dAtA[iNdEx:postIndex]
-			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2794,37 +2657,6 @@ func (m *UsageCommand) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
-		case 9:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field PiecesOf", wireType)
-			}
-			var byteLen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				byteLen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if byteLen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + byteLen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.PiecesOf = dAtA[iNdEx:postIndex]
-			iNdEx = postIndex
 		case 20:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Id", wireType)

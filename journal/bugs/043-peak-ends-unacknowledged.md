@@ -11,5 +11,3 @@
 - **Cause:** The second run looks as the fleet's did. Servers with no room [defer saves](../room.md), which wait on their devices, and the simulator waits for every save. So the disks were too small for the workload.
 - **Not shown:** The whole fleet has not been run again, and its failed saves were not seen at this size. The checker now counts a failed save with no cause as a violation.
 - **Tests:** Those of the reserve, in `test/e2e/room_test.go`.
-
-**Since.** With twice the disks, [two runs of five minutes](../fleet-with-admission.md) ended with every save acknowledged.

@@ -6,6 +6,6 @@
 - **Fix:** Only two whole blocks are on their way unawaited, plus as many as came in about the last two seconds. A block that a read comes to need leaves that line, and takes the limiter's lane for small ones.
   The first byte then took 1.4 s under the limit, and 2.6 to 5.4 s on a 25 Mbit link.
 - **What failed:** The limiter's lane alone, and a connection for awaited blocks. Both left the 41 s as it was, since every early fetch claimed them too. The connection was dropped: it cannot help a block that has already been asked for.
-- **Second fix:** Under about 3 Mbit a backlog still built up, since a block stopped counting after 15 s. [A window of bytes](../pacing-downloads.md) has replaced that line. On a simulated link of 0.5 Mbit, a read waits under 3 s beyond its own block's time.
-- **Cost:** A download takes a few more round trips to reach full speed.
-- **Tests:** `internal/pacer`, `meter_test.go` in `internal/device/syncer`, and `TestOnlyTheBlocksThatAProgramReadsAreAwaited`.
+- **Left:** A block stops counting after 15 s, so that a lost one holds up no others. Under about 3 Mbit a backlog therefore builds up as before.
+- **Cost:** A download takes a few more round trips to reach full speed. One whose blocks each take over two seconds on an idle link has fewer on their way.
+- **Tests:** `background_test.go` and `meter_test.go` in `internal/device/syncer`, and `TestOnlyTheBlocksThatAProgramReadsAreAwaited`.

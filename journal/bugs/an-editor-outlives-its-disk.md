@@ -4,5 +4,4 @@
 - **How it shows:** an editor saves without fsync, and the save is acknowledged. Within a second the device's disk fails and drops what was not synced, while the editor runs on. The client comes back offline, and the editor saves again. That becomes a conflict copy of its own last save. Nothing is lost.
 - **Cause:** the index has forgotten the op, so the next one follows its parent. A power cut does not do this, since it ends the editor too.
 - **What was rejected:** following the op that the editor is known to have saved. Offline the device cannot tell whether that left, and if it did not, the same copy results. Syncing the index before each commit puts an fsync into every save's way. Giving an op two parents changes the protocol.
-- **Narrowed:** where the disk goes back to a save of this device's, [the editor does now follow its own](an-old-disk-offered-a-conflict-copy.md), since following the disk's could overwrite. This is left where it goes back to a colleague's.
-- **Tests:** `TestAnEditorFollowsItsOwnSaveThatTheDiskLostAfterItWasSent`, and `TestAnEditorFollowsItsOwnSaveOfAColleaguesFileThatTheDiskLost`, marked.
+- **Test:** `TestAnEditorFollowsItsOwnSaveThatTheDiskLostAfterItWasSent`, marked.

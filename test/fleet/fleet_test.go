@@ -61,23 +61,8 @@ func run(t *testing.T, binary string, args ...string) (r report.Report, code int
 	return r, cmd.ProcessState.ExitCode()
 }
 
-// keptOnFailure returns a directory for a run's records, which vouch-sim check can read again.
-func keptOnFailure(t *testing.T) string {
-	t.Helper()
-	dir, err := os.MkdirTemp("", t.Name()) //nolint:usetesting // It may outlast the test.
-	require.NoError(t, err)
-	t.Cleanup(func() {
-		if t.Failed() {
-			t.Log("the run's history and logs are in", dir)
-		} else {
-			require.NoError(t, os.RemoveAll(dir))
-		}
-	})
-	return dir
-}
-
 func TestEveryPromiseSurvivesEveryEvent(t *testing.T) {
-	dir := keptOnFailure(t)
+	dir := t.TempDir()
 	r, code := run(t, build(t), "run", filepath.Join(root, "workloads/every-fault.toml"), "--dir", dir, "--scale", "0.5")
 	require.Empty(t, r.Violations)
 	require.Zero(t, code)
@@ -162,7 +147,7 @@ func TestTheCheckerCatchesEachBrokenBuild(t *testing.T) {
 			"internal/link/subscribe.go", "update.Revisions, update.After = fresh, s.cursor", "update.Revisions, update.After = fresh, s.cursor; slices.Reverse(fresh[:len(fresh)-1])",
 		}},
 		{check.Retention, "collection ignores references", small(0, `{ at = "3s", kind = "gc" }`), edit{
-			"internal/meta/folder/blocks.go", "!(view{r, key.Folder}).block(key.Hash).isStored() {", "(view{r, key.Folder}).references(key.Hash) <= 1 {",
+			"internal/meta/folder/blocks.go", ".references(key.Hash) == 0 {", ".references(key.Hash) <= 1 {",
 		}},
 		{check.RealWork, "a restart forgets the queue", small(6, `{ at = "0s", kind = "offline", count = 6, lasts = "2s" }, { at = "1.5s", kind = "power_cut", count = 6 }`), edit{
 			"internal/device/files/recover.go", "c.admit(o)", "c.index.Delete(k)",

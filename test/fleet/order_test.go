@@ -21,8 +21,7 @@ func TestTheCheckerCatchesAnEffectBeforeItsCause(t *testing.T) {
 	t.Parallel()
 	overtakes := edit{"internal/device/order/commit.go", "if !o.Ready {", "if !o.Ready && o.Op.Verb == wire.Op_CREATE { continue }; if !o.Ready {"}
 	showsLate := edit{"internal/device/files/follow.go", "stored := &entry.Stored{Content: e.Remote.Content}", `
-		behind, _ := c.backlog.Of(e.key.shared())
-		if k := e.key; e.Remote.Content.GetSize() > 1<<20 && time.Since(behind.Since) < time.Second {
+		if k := e.key; e.Remote.Content.GetSize() > 1<<20 && time.Since(c.incoming[k].since) < time.Second {
 			c.spawn(func() { c.pause(time.Second); c.locked(func() { c.revisit(c.get(k)) }) })
 			return false
 		}

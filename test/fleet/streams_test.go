@@ -12,7 +12,7 @@ func TestALargeFileThatStreamsKeepsPromiseFour(t *testing.T) {
 	t.Parallel()
 	// The file's second block, which is its last, takes 12 s.
 	const get = "func (c *Client) Get(ctx context.Context, request *wire.GetBlockRequest, size int) (*wire.Block, error) {"
-	binary := build(t, edit{"internal/link/calls.go", get, get + " if request.Size == 2<<20 && request.Part.GetOffset() == 0 && c.cfg.OnUpdate != nil { time.Sleep(12 * time.Second) };"})
+	binary := build(t, edit{"internal/link/calls.go", get, get + " if size == 2<<20 && c.cfg.OnUpdate != nil { time.Sleep(12 * time.Second) };"})
 	workload := write(t, t.TempDir(), "w.toml", `
 duration = "1s"
 devices = 4

@@ -8,7 +8,6 @@ import (
 	"sync"
 	"time"
 
-	lru "github.com/hashicorp/golang-lru/v2"
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
@@ -27,17 +26,12 @@ var (
 // callTimeout ends a call to a server that answers pings but not requests.
 const callTimeout = 30 * time.Second
 
-// AskJoins is metaclient.Client.Joins.
-type AskJoins func(ctx context.Context, folder uint64, hashes []wire.Hash) ([]*wire.Join, error)
-
 // Config is what a Client needs.
 type Config struct {
 	Dialer rpc.Dialer
 	// Map returns the newest known cluster map, or nil. It is called often.
 	Map        func() *wire.ClusterMap
 	Registerer prometheus.Registerer
-	// Joins, if set, asks a folder's shard for them. Without it only what is stored under a block's own hash is found.
-	Joins AskJoins
 }
 
 // Client is safe for concurrent use.
@@ -46,8 +40,6 @@ type Client struct {
 	Layout func() *placement.Layout
 
 	dialer     rpc.Dialer
-	askJoins   AskJoins
-	joins      *lru.Cache[wire.BlockKey, *wire.Join]
 	life       context.Context
 	close      context.CancelFunc
 	flights    flights
@@ -69,7 +61,6 @@ func New(cfg Config) *Client {
 	c := &Client{
 		Layout:    placement.Follow(cfg.Map),
 		dialer:    cfg.Dialer,
-		askJoins:  cfg.Joins,
 		hedges:    counter("hedges_total", "Times that a slow answer made the client ask one more server."),
 		abandoned: counter("abandoned_total", "Requests to a lagging server that were left for repair to finish."),
 		peers:     map[endpoint]*peer{},
@@ -78,7 +69,6 @@ func New(cfg Config) *Client {
 			Buckets: prometheus.ExponentialBuckets(0.001, 2, 14),
 		}),
 	}
-	c.joins, _ = lru.New[wire.BlockKey, *wire.Join](knownJoins) // It fails only for a bad size.
 	c.life, c.close = context.WithCancel(context.Background())
 	return c
 }

@@ -44,6 +44,11 @@ func (c *Client) Present(ctx context.Context, folder, epoch uint64, hashes []wir
 	return c.probe(ctx, folder, hashes, inquiry{stamp: epoch, epoch: epoch})
 }
 
+// Inherited is Present for blocks that a retained revision names, and which so need no stamp.
+func (c *Client) Inherited(ctx context.Context, folder, epoch uint64, hashes []wire.Hash) (missing []wire.Hash, err error) {
+	return c.probe(ctx, folder, hashes, inquiry{epoch: epoch})
+}
+
 // Keep starts the grace of each block again, where the servers have it.
 func (c *Client) Keep(ctx context.Context, folder uint64, hashes []wire.Hash) error {
 	_, err := c.probe(ctx, folder, hashes, inquiry{keep: true})

@@ -31,14 +31,14 @@ func (c *Client) Get(ctx context.Context, folder uint64, hash wire.Hash) ([]byte
 	return block.Data, err
 }
 
-// getStored reads a block that is not joined. absent, if set, hears of the first server that lacks it.
+// GetBlock is Get that also returns the compressed form, if the block is stored so.
 //
 // It asks a second server only if the first sends nothing in all the time that the second takes to
 // answer an empty question. If the queue is on this machine's own link, that answer waits in it too.
 //
 // Nothing tells a server whose link is slow from a full link here, except trying another. So one
 // long read of each server is raced at a time, which costs a full link little, and all those of a server that has lost.
-func (c *Client) getStored(ctx context.Context, folder uint64, hash wire.Hash, absent func()) (Block, error) {
+func (c *Client) GetBlock(ctx context.Context, folder uint64, hash wire.Hash) (Block, error) {
 	peers := c.sources(hash)
 	if len(peers) == 0 {
 		return Block{}, ErrUnavailable
@@ -73,12 +73,8 @@ func (c *Client) getStored(ctx context.Context, folder uint64, hash wire.Hash, a
 				}
 				moving.succeeded(r.block.leastBytes())
 				return r.block, nil
-			}
-			if !hasNoGoodCopy(r.err) {
+			} else if !hasNoGoodCopy(r.err) {
 				verdict = unavailable(r.err)
-			} else if absent != nil {
-				absent()
-				absent = nil
 			}
 			if failed++; r == newest {
 				askNext()

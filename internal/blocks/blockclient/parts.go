@@ -26,7 +26,7 @@ func (c *Client) GetPart(ctx context.Context, request *wire.PartRequest) (*wire.
 	peers := c.sources(wire.Hash(request.Hash))
 	peers = peers[:min(placement.Copies, len(peers))]
 	answers := make(chan *wire.Part, len(peers))
-	for asked, failed := 0, 0; failed < min(placement.Quorum, len(peers)); { // No server has a joined block, and the last may be silent.
+	for asked, failed := 0, 0; failed < len(peers); {
 		if asked < len(peers) {
 			go askForPart(ctx, peers[asked], request, answers)
 			asked++

@@ -14,7 +14,6 @@ import (
 	"vouch/internal/brake"
 	"vouch/internal/cli/cliutil"
 	"vouch/internal/cluster"
-	"vouch/internal/health"
 	"vouch/internal/wire"
 )
 
@@ -29,21 +28,16 @@ func brakeCommands() []*cobra.Command {
 	}, func(ctx context.Context, admin *cluster.Admin, names []string) error {
 		return admin.Freeze(ctx, names, false)
 	})
-	return []*cobra.Command{freeze, thaw, approveCommand(), discardCommand(), heldCommand(), acceptCommand(), quarantineCommand()}
-}
-
-func approveCommand() *cobra.Command {
-	cmd := &cobra.Command{Use: "approve NAME [FOLDER...]", Short: "Have a device send the changes that the brake stopped", Args: cobra.MinimumNArgs(1)}
-	return quick(cmd, func(ctx context.Context, admin *cluster.Admin, args []string) error {
+	approve := quick(&cobra.Command{
+		Use: "approve NAME [FOLDER...]", Short: "Have a device send the changes that the brake stopped", Args: cobra.MinimumNArgs(1),
+	}, func(ctx context.Context, admin *cluster.Admin, args []string) error {
 		stops, err := admin.StopsOf(ctx, args[0], args[1:])
 		for i := 0; i < len(stops) && err == nil; i++ {
-			waiting := admin.Survey.Braked(ctx, stops[i])
-			if err = admin.Approve(ctx, stops[i]); err == nil {
-				cmd.PrintErrf("Approved in %q: %s.\n", stops[i].FolderName, health.DescribeBraked(waiting))
-			}
+			err = admin.Approve(ctx, stops[i])
 		}
 		return err
 	})
+	return []*cobra.Command{freeze, thaw, approve, discardCommand(), heldCommand(), acceptCommand(), quarantineCommand()}
 }
 
 func discardCommand() *cobra.Command {

@@ -9,7 +9,6 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"vouch/internal/clock"
 	"vouch/internal/device"
 	"vouch/internal/device/tether"
 	"vouch/internal/heap"
@@ -43,7 +42,6 @@ the mount up, and programs wait up to a minute for the next client.`,
 		if err := os.Chdir("/"); err != nil {
 			return err
 		}
-		cmd.SetContext(clock.WithPulse(cmd.Context()))
 		heap.FitClient(cmd.Context())
 		log := logpipe.New(context.WithoutCancel(cmd.Context()), cmd.ErrOrStderr()) // Stopping is logged too.
 		logger := slog.New(slog.NewTextHandler(log, options))

@@ -39,8 +39,6 @@ type Config struct {
 	Stopwatch clock.Clock
 	History   func(context.Context, *wire.HistoryRequest) (*wire.HistoryReply, error)
 	Block     func(context.Context, *wire.GetBlockRequest) (*wire.Block, error)
-	// LookAt takes the status of some watches ahead of the transaction, with the core unlocked.
-	LookAt func([]finished.Watch)
 	// Spawn runs work in the background. Review does too, and `vouch wait` waits for that.
 	Spawn, Review func(func())
 }
@@ -77,10 +75,6 @@ func (w *Watch) pollPrograms() {
 			w.Core.Locked(func() { w.End(w.Stopwatch()) })
 			return
 		}
-		w.Core.Locked(func() {
-			now := w.Stopwatch()
-			w.LookAt(w.Watches())
-			goesOn = w.Poll(now)
-		})
+		w.Core.Locked(func() { goesOn = w.Poll(w.Stopwatch()) })
 	}
 }

@@ -79,7 +79,7 @@ func (v *Version) claimBody() (b *body, step int64, err error) {
 	}
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	if !v.state.Applied && v.state.Overlay && (v.state.Forked || b.doomed.Load() || !same(b.current, v.base.content)) {
+	if !v.state.Applied && v.state.Overlay && (v.state.Forked || b.doomed.Load() || !b.current.EqualVT(v.base.content)) {
 		return nil, 0, nil
 	}
 	if step, err = v.moveStep(b); err != nil {

@@ -1,6 +1,7 @@
 package content
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"io/fs"
@@ -10,7 +11,6 @@ import (
 	"vouch/internal/device/patient"
 	"vouch/internal/device/quarantine"
 	"vouch/internal/disk"
-	"vouch/internal/wire"
 )
 
 // UnreadablePatience is how long a disk may refuse to read the only copy of
@@ -157,7 +157,7 @@ func (v *Version) SetAsideIfDamaged(ctx context.Context, reason string) error {
 			return err
 		}
 		copied, err := manifestFrom(file, int64(v.content.Size))
-		if err == nil && wire.SameHashes(copied.Content, v.content) {
+		if err == nil && bytes.Equal(copied.Content.Hashes, v.content.Hashes) {
 			return errWhole
 		}
 		return err
@@ -216,7 +216,7 @@ func (d *Draft) scrap(cut func(disk.File) error) {
 	if !d.isItsBody() {
 		return
 	}
-	if file, err := d.v.body.file.Open(0); err == nil {
+	if file, err := d.v.body.file.open(0); err == nil {
 		_ = cut(file) // No read depends on it.
 	}
 }

@@ -137,7 +137,7 @@ func TestAFileRepairedMeanwhileIsNotSetAside(t *testing.T) {
 		r.offline = true
 		r.cfg.Damaged = func(Damage) {
 			if repaired {
-				require.NoError(t, v.body.file.Write(good, 0))
+				require.NoError(t, v.body.file.write(good, 0))
 			}
 		}
 		require.NoError(t, v.SetAsideIfDamaged(r.ctx, "rot"))

@@ -2,13 +2,11 @@ package content
 
 import (
 	"fmt"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"syscall"
 	"time"
 
-	"vouch/internal/device/content/spool"
 	"vouch/internal/wire"
 )
 
@@ -38,8 +36,8 @@ type behind struct {
 // batch is appends that are stored as one.
 type batch struct {
 	mu     sync.Mutex
-	slot   spool.Slot
-	tally  spool.Tally
+	slot   slot
+	tally  tally
 	full   bool
 	closed chan struct{} // Once it is full.
 	stored chan struct{}
@@ -49,8 +47,8 @@ type batch struct {
 func (b *batch) add(p []byte) bool {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	added := !b.full && b.slot.Add(&b.tally, p)
-	if !added || b.tally.Length >= gatherBytes {
+	added := !b.full && b.slot.add(&b.tally, p)
+	if !added || b.tally.length >= gatherBytes {
 		b.close()
 	}
 	return added
@@ -77,7 +75,7 @@ func (d *Draft) writeBehind(p []byte, offset int64) bool {
 	defer b.mu.Unlock()
 	// The journal always hears of a write before any is spooled, so a mark never hides one.
 	streams := b.run >= streamAfter && d.v.store.cfg.Memory != nil && !d.Spoiled()
-	if b.run += int64(len(p)); !streams || len(p) == 0 || len(p) > spool.SlotBytes || !d.continues(offset, len(p)) {
+	if b.run += int64(len(p)); !streams || len(p) == 0 || len(p) > slotBytes || !d.continues(offset, len(p)) {
 		return false
 	}
 	if (b.last == nil || !b.last.add(p)) && !d.beginBatch(p, offset) {
@@ -110,18 +108,18 @@ func (d *Draft) continues(offset int64, length int) bool {
 // beginBatch needs b.mu. It reports false if there is no spool, or the store has closed.
 func (d *Draft) beginBatch(p []byte, offset int64) bool {
 	b, s := &d.behind, d.v.store
-	previous, next := b.last, &batch{slot: s.spool.Take(func(work func()) { s.spawn(d.v, work) }), closed: make(chan struct{}), stored: make(chan struct{})}
+	previous, next := b.last, &batch{slot: s.spool.take(func(work func()) { s.spawn(d.v, work) }), closed: make(chan struct{}), stored: make(chan struct{})}
 	if next.slot == nil {
 		return false
 	}
 	if previous == nil {
 		b.entry = s.journal.LastEntry(uint64(d.ID()))
 	}
-	next.tally = next.slot.Begin(uint64(d.ID()), offset, b.entry)
+	next.tally = next.slot.begin(d.ID(), offset, b.entry)
 	next.add(p)
 	started := s.spawn(d.v, func() {
 		defer close(next.stored)
-		defer s.spool.GiveBack(next.slot)
+		defer s.spool.giveBack(next.slot)
 		defer time.AfterFunc(gatherFor, next.hurry).Stop()
 		<-next.closed
 		if err := d.storeBatch(next, previous, offset); err != nil {
@@ -129,7 +127,7 @@ func (d *Draft) beginBatch(p []byte, offset int64) bool {
 		}
 	})
 	if !started {
-		s.spool.GiveBack(next.slot)
+		s.spool.giveBack(next.slot)
 		return false
 	}
 	b.last = next
@@ -138,9 +136,9 @@ func (d *Draft) beginBatch(p []byte, offset int64) bool {
 
 // storeBatch works from a checked copy, since the spool is a file like any other, and can be damaged.
 func (d *Draft) storeBatch(b, previous *batch, offset int64) error {
-	data, giveBack := d.v.store.borrow(int(b.tally.Length))
+	data, giveBack := d.v.store.borrow(int(b.tally.length))
 	defer giveBack()
-	sound := b.slot.Read(b.tally, data)
+	sound := b.slot.read(b.tally, data)
 	if previous != nil {
 		<-previous.stored
 	}
@@ -150,7 +148,7 @@ func (d *Draft) storeBatch(b, previous *batch, offset int64) error {
 	case !sound:
 		return fmt.Errorf("its bytes changed in shared memory: %w", syscall.EIO)
 	}
-	if err := d.writeNow(offline, data, offset); err != nil || b.slot.Matches(b.tally, data) {
+	if err := d.writeNow(offline, data, offset); err != nil || b.slot.matches(b.tally, data) {
 		return err
 	}
 	return d.v.flipped()
@@ -178,38 +176,4 @@ func (b *behind) catchUp(endsRun bool) error {
 		return *failure
 	}
 	return nil
-}
-
-// storeSpooled gives the drafts what a killed run had answered but not stored.
-// If the disk refuses, a draft stays as far as it had got.
-func (r *recovery) storeSpooled() {
-	if r.cfg.Memory == nil {
-		return
-	}
-	defer r.cfg.Memory.Remove(nil)
-	for _, one := range spool.Left(r.cfg.Memory) {
-		d, data := r.continuedBy(one), make([]byte, one.Tally().Length)
-		if d == nil || !one.Read(one.Tally(), data) {
-			continue
-		}
-		if stored := d.Size() - one.Offset(); stored >= 0 && stored < int64(len(data)) {
-			if size := d.Size(); d.writeNow(offline, data[stored:], size) == nil && !one.Matches(one.Tally(), data) {
-				_ = d.Truncate(offline, size)
-			}
-		}
-	}
-}
-
-// continuedBy returns a slot's draft, unless that has gone back to a sync, or with a
-// backup to before the stream. Its length could fit, and make a file that nobody wrote.
-func (r *recovery) continuedBy(one spool.Slot) *Draft {
-	i := slices.IndexFunc(r.reported, func(found Recovered) bool { return found.ID == ID(one.Draft()) })
-	if i < 0 || r.reported[i].Draft == nil || r.reported[i].Broken {
-		return nil
-	}
-	d := r.reported[i].Draft
-	if d.v.state.Clean || d.v.state.Seq < one.Entry() {
-		return nil
-	}
-	return d
 }

@@ -11,7 +11,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"vouch/internal/device/content/spool"
 	"vouch/internal/sim/faultdisk"
 )
 
@@ -65,7 +64,7 @@ func TestAStreamOfMixedSizesIsStoredWholeWithoutAnyFurtherCall(t *testing.T) {
 		for at, i := blockSize+1, 0; at < len(want); i++ {
 			size := []int{pageSize, 1, 9000, 700}[i%4]
 			if i%100 == 99 {
-				size = []int{gatherBytes + 5, spool.SlotBytes, spool.SlotBytes + 1}[i%3]
+				size = []int{gatherBytes + 5, slotBytes, slotBytes + 1}[i%3]
 			}
 			chunk := slices.Clone(want[at:min(len(want), at+size)])
 			require.NoError(t, d.WriteAt(r.ctx, chunk, int64(at)))
@@ -85,7 +84,7 @@ func TestAStreamOfMixedSizesIsStoredWholeWithoutAnyFurtherCall(t *testing.T) {
 			}
 		}
 		require.Greater(t, spooled, 800)
-		time.Sleep(gatherFor + spool.Lasts)
+		time.Sleep(gatherFor + spoolLasts)
 		synctest.Wait()
 		require.EqualValues(t, len(want), d.v.state.Current.Size)
 		require.Nil(t, r.memory.Left())
@@ -94,11 +93,11 @@ func TestAStreamOfMixedSizesIsStoredWholeWithoutAnyFurtherCall(t *testing.T) {
 }
 
 func TestAKilledClientKeepsEveryWriteThatItSpooled(t *testing.T) {
-	for _, size := range []int{700, pageSize, gatherBytes + 1, spool.SlotBytes} {
+	for _, size := range []int{700, pageSize, gatherBytes + 1, slotBytes} {
 		synctest.Test(t, func(t *testing.T) {
 			const start = 2*blockSize - 5000
 			r, d, want := streaming(t, threeBlocks, start)
-			want = want[:start+spool.Slots*max(size, 10_000)/2]
+			want = want[:start+spoolSlots*max(size, 10_000)/2]
 			require.NoError(t, d.WriteAt(r.ctx, want[start:start+1], start))
 			held := make(chan struct{}) // Stands for a slow disk, behind which the writes wait.
 			stored := d.behind.last.stored
@@ -127,7 +126,7 @@ func TestAFailureBehindTheWriterIsReportedAndNeverSealed(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		r, d, want := streaming(t, threeBlocks, blockSize+1)
 		r.medium.Fail(faultdisk.Failure{Calls: faultdisk.Writes, Under: bodiesDir, Count: 1})
-		require.NoError(t, d.WriteAt(r.ctx, want[blockSize+1:][:spool.SlotBytes], blockSize+1))
+		require.NoError(t, d.WriteAt(r.ctx, want[blockSize+1:][:slotBytes], blockSize+1))
 		require.ErrorIs(t, d.Stored(), syscall.EIO)
 		require.ErrorIs(t, d.WriteAt(r.ctx, want[:1], 0), syscall.EIO)
 		require.ErrorIs(t, d.Sync(), syscall.EIO)
@@ -140,15 +139,15 @@ func TestWithNoRoomOrNoSpoolEachWriteIsStoredAtOnce(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		r, d, want := streaming(t, threeBlocks, blockSize+1)
 		r.medium.Fail(faultdisk.Failure{Calls: faultdisk.Writes, Under: bodiesDir, Err: syscall.ENOSPC})
-		require.ErrorIs(t, d.WriteAt(r.ctx, want[:spool.SlotBytes], blockSize+1), syscall.ENOSPC)
+		require.ErrorIs(t, d.WriteAt(r.ctx, want[:slotBytes], blockSize+1), syscall.ENOSPC)
 
 		r = newRig(t, 1)
 		r.memory = &testMemory{refuses: true}
 		r.boot()
 		d = r.create(nil)
-		for at := 0; at < 3*blockSize; at += spool.SlotBytes {
-			require.NoError(t, d.WriteAt(r.ctx, want[at:at+spool.SlotBytes], int64(at)))
-			require.EqualValues(t, at+spool.SlotBytes, d.v.state.Current.Size)
+		for at := 0; at < 3*blockSize; at += slotBytes {
+			require.NoError(t, d.WriteAt(r.ctx, want[at:at+slotBytes], int64(at)))
+			require.EqualValues(t, at+slotBytes, d.v.state.Current.Size)
 			synctest.Wait()
 		}
 	})

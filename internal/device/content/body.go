@@ -9,7 +9,6 @@ import (
 	"sync/atomic"
 
 	"vouch/internal/clock"
-	"vouch/internal/device/content/lazy"
 	"vouch/internal/device/record"
 	"vouch/internal/wire"
 )
@@ -21,7 +20,7 @@ const smallFile = 256 << 10
 // body is what the versions of one plain file share.
 type body struct {
 	id      ID
-	file    *lazy.File
+	file    *lazyFile
 	partial atomic.Bool
 	doomed  atomic.Bool
 	// evictions changes under mu. A check that it changes beneath has not seen the file whole.
@@ -50,7 +49,7 @@ func (b *body) unlocked(work func()) {
 
 func (b *body) release() {
 	if b.opens--; b.opens == 0 {
-		b.file.Close()
+		b.file.close()
 	}
 }
 
@@ -148,9 +147,9 @@ func (v *Version) readStored(block int, p []byte, within int) (int, error) {
 	file, offset := b.file, blockStart(block)
 	if _, kept := b.kept[hash]; kept && !hasBlock(b.current, block, hash) {
 		file, offset = v.store.lazy(b.keptPath(hash)), 0
-		defer file.Close()
+		defer file.close()
 	}
-	return file.Read(p, offset+int64(within))
+	return file.read(p, offset+int64(within))
 }
 
 // blockSums returns a block's page sums, or nil if they must be found from its hash.
@@ -164,10 +163,10 @@ func (v *Version) blockSums(block int) record.Sums {
 		return sums
 	}
 	file := v.store.lazy(recordPath(v.body.id))
-	defer file.Close()
+	defer file.close()
 	slot, giveBack := v.store.borrow(record.MaxSumsSize)
 	defer giveBack()
-	_, _ = file.Read(slot, int64(block)*record.MaxSumsSize) // An unreadable slot does not decode.
+	_, _ = file.read(slot, int64(block)*record.MaxSumsSize) // An unreadable slot does not decode.
 	if sums = record.DecodeSums(slot, hash, length); sums != nil {
 		v.store.sums.Add(hash, sums)
 	}
@@ -191,16 +190,16 @@ func (v *Version) keepSums(block int, sums record.Sums) {
 	defer b.mu.RUnlock()
 	if v.content.Size > smallFile && hasBlock(b.current, block, hash) {
 		file := v.store.lazy(recordPath(b.id))
-		defer file.Close()
+		defer file.close()
 		v.store.writeSums(file, block, hash, sums)
 	}
 }
 
 // writeSums may fail: the sums can be found again from the block's hash.
-func (s *Store) writeSums(file *lazy.File, block int, hash wire.Hash, sums record.Sums) {
+func (s *Store) writeSums(file *lazyFile, block int, hash wire.Hash, sums record.Sums) {
 	slot, offset := sums.Encode(hash), int64(block)*record.MaxSumsSize
-	if errors.Is(file.Write(slot, offset), fs.ErrNotExist) && s.mkdirs(indexDir, recordsDir) == nil {
-		_ = file.Write(slot, offset)
+	if errors.Is(file.write(slot, offset), fs.ErrNotExist) && s.mkdirs(indexDir, recordsDir) == nil {
+		_ = file.write(slot, offset)
 	}
 }
 
@@ -217,7 +216,7 @@ func (v *Version) Evict() error {
 		return errInUse
 	}
 	b.evictions.Add(1)
-	file, err := b.file.Open(0)
+	file, err := b.file.open(0)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
 	} else if err != nil {

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 
-	"vouch/internal/device/content/lazy"
 	"vouch/internal/device/record"
 )
 
@@ -81,12 +80,12 @@ func (v *Version) dropCache() (err error) {
 	if !v.durable.Load() && v.written != [2]bool{} || v.mayBeUnwritten() {
 		return nil // After a failed sync the cache may hold the only copy.
 	}
-	files := []*lazy.File{v.body.file}
+	files := []*lazyFile{v.body.file}
 	if !v.flat {
 		files = v.sides[:]
 	}
-	for _, each := range files {
-		if file, absent := each.Open(0); absent == nil {
+	for _, lazy := range files {
+		if file, absent := lazy.open(0); absent == nil {
 			err = errors.Join(err, file.DropCache())
 		}
 	}
@@ -117,15 +116,11 @@ func (v *Version) checkLayered(ctx context.Context, pace Pace, fill bool) error 
 			return err
 		}
 	}
-	if base := v.retainBase(); base != nil {
+	switch base := v.retainBase(); {
+	case base != nil:
 		defer base.Close()
-		if err := base.check(ctx, pace, fill); err != nil {
-			return err
-		}
-	}
-	v.applyMu.Lock()
-	wasApplied := v.isFlat()
-	if v.applyMu.Unlock(); wasApplied { // The base's repairs may have come too late for its body.
+		return base.check(ctx, pace, fill)
+	case v.isFlat(): // It was applied meanwhile.
 		return v.check(ctx, pace, fill)
 	}
 	return nil
@@ -211,7 +206,7 @@ func (v *Version) isStored(block int) (bool, error) {
 func (v *Version) isCurrent() bool {
 	v.body.mu.RLock()
 	defer v.body.mu.RUnlock()
-	return same(v.body.current, v.content)
+	return v.body.current.EqualVT(v.content)
 }
 
 var errEvicted = errors.New("it was evicted meanwhile")
@@ -224,7 +219,7 @@ func (v *Version) finishCheck(name Name, evictions uint64) (item string, err err
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	stands := func() bool { // The check still speaks for the body.
-		if err != nil || !same(b.current, v.content) {
+		if err != nil || !b.current.EqualVT(v.content) {
 			return false
 		} else if b.evictions.Load() != evictions {
 			err = errEvicted

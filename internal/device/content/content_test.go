@@ -6,8 +6,6 @@ import (
 	"os"
 	"syscall"
 	"testing"
-	"testing/synctest"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -248,35 +246,32 @@ func TestADownloadRefusesWrongBytes(t *testing.T) {
 }
 
 func TestAFileOnDemandFetchesWhatIsReadAndReadsAhead(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		r := newRig(t, 1)
-		want := r.data(11 * blockSize)
-		v, err := r.Open(someName, Manifest{Content: r.publish(want), Body: r.NewID(), Partial: true})
+	r := newRig(t, 1)
+	want := r.data(11 * blockSize)
+	v, err := r.Open(someName, Manifest{Content: r.publish(want), Body: r.NewID(), Partial: true})
+	require.NoError(t, err)
+	read := func(offset, length int64) {
+		got := make([]byte, length)
+		_, err := v.ReadAt(r.ctx, got, offset)
 		require.NoError(t, err)
-		read := func(offset, length int64) {
-			got := make([]byte, length)
-			_, err := v.ReadAt(r.ctx, got, offset)
-			require.NoError(t, err)
-			requireSame(t, want[offset:offset+length], got)
-		}
-		read(5, 10)
-		read(9000, 10)
-		require.Equal(t, 1, r.fetches())
-		read(blockSize, 10)
-		require.Equal(t, 2, r.fetches())
-		read(0, 2*blockSize)
-		require.Equal(t, 2+2, r.fetches(), "as many ahead as were read")
-		time.Sleep(time.Second) // A faster reader gets more.
-		read(2*blockSize, 4*blockSize)
-		require.Equal(t, 6+4, r.fetches(), "and at most four")
-		require.NoError(t, v.Check(r.ctx, nil))
-		require.Equal(t, 11, r.fetches())
-		require.NoError(t, v.Evict())
-		require.Empty(t, r.file(Path(v.Manifest().Body)))
-		read(3*blockSize, 10)
-		require.Empty(t, r.damage)
-		require.Empty(t, r.quarantined())
-	})
+		requireSame(t, want[offset:offset+length], got)
+	}
+	read(5, 10)
+	read(9000, 10)
+	require.Equal(t, 1, r.fetches())
+	read(blockSize, 10)
+	require.Equal(t, 2, r.fetches())
+	read(0, 2*blockSize)
+	require.Equal(t, 2+2, r.fetches(), "as many ahead as were read")
+	read(2*blockSize, 4*blockSize)
+	require.Equal(t, 6+4, r.fetches(), "and at most four")
+	require.NoError(t, v.Check(r.ctx, nil))
+	require.Equal(t, 11, r.fetches())
+	require.NoError(t, v.Evict())
+	require.Empty(t, r.file(Path(v.Manifest().Body)))
+	read(3*blockSize, 10)
+	require.Empty(t, r.damage)
+	require.Empty(t, r.quarantined())
 }
 
 func TestAHugeSparseFileCostsWhatWasWritten(t *testing.T) {

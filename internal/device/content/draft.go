@@ -7,7 +7,6 @@ import (
 	"sync"
 	"syscall"
 
-	"vouch/internal/device/content/lazy"
 	"vouch/internal/device/record"
 	"vouch/internal/wire"
 )
@@ -85,7 +84,7 @@ func (s *Store) beginWhole(state *record.Draft) (*Draft, error) {
 	}
 	d := &Draft{v: s.layeredVersion(state, nil).Retain()}
 	d.v.written[0] = true
-	if _, err := d.v.body.file.Open(os.O_CREATE | os.O_EXCL); err != nil {
+	if _, err := d.v.body.file.open(os.O_CREATE | os.O_EXCL); err != nil {
 		d.Discard()
 		return nil, err
 	}
@@ -102,7 +101,7 @@ func (s *Store) beginOverlay(state *record.Draft, base *Version) (*Draft, error)
 	state.Id, state.Current = uint64(s.newID(!state.Download)), &record.Layout{Size: size, Inherited: size, Intact: size}
 	state.Overlay, state.Base, state.BaseDraft = true, base.Manifest().frozen(), uint64(base.ID())
 	state.Base.Partial = base.body.partial.Load() && !state.Download // A download stands only on a whole file.
-	state.Forked = base.flat && !same(base.body.current, base.content)
+	state.Forked = base.flat && !base.body.current.EqualVT(base.content)
 	if err := s.journal.Begin(state); err != nil {
 		return nil, err
 	}
@@ -114,7 +113,7 @@ func (s *Store) layeredVersion(state *record.Draft, base *Version) *Version {
 	defer s.mu.Unlock()
 	v := &Version{store: s, state: state, name: nameOf(state.Label), journaled: true, heeded: s.failures.Load()}
 	id := v.ID()
-	v.sides = [2]*lazy.File{s.lazy(draftPath(id, "a")), s.lazy(draftPath(id, "b"))}
+	v.sides = [2]*lazyFile{s.lazy(draftPath(id, "a")), s.lazy(draftPath(id, "b"))}
 	switch {
 	case !state.Overlay:
 		v.join(s.body(id))
@@ -126,7 +125,7 @@ func (s *Store) layeredVersion(state *record.Draft, base *Version) *Version {
 		v.join(s.body(ID(state.Base.Body)))
 	}
 	if state.Download {
-		v.sides[0].Name = draftPath(id, downloadSuffix)
+		v.sides[0].name = draftPath(id, downloadSuffix)
 	}
 	return v
 }

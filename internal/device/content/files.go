@@ -4,13 +4,15 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"io"
 	"io/fs"
+	"os"
 	"strconv"
 	"strings"
 	"sync"
 
-	"vouch/internal/device/content/lazy"
 	"vouch/internal/device/record"
+	"vouch/internal/disk"
 	"vouch/internal/wire"
 )
 
@@ -52,7 +54,67 @@ func parseID(text string) (ID, bool) {
 	return ID(id), err == nil && len(text) == 16 && strings.ToLower(text) == text
 }
 
-func (s *Store) lazy(name string) *lazy.File { return &lazy.File{Disk: s.files, Name: name} }
+// lazyFile opens on first use, so that a long queue of saves holds no descriptors.
+type lazyFile struct {
+	disk disk.FS
+	name string
+
+	mu   sync.Mutex
+	file disk.File
+}
+
+func (f *lazyFile) open(flag int) (file disk.File, err error) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if f.file == nil {
+		if file, err = f.disk.OpenFile(f.name, os.O_RDWR|flag, 0o600); err != nil {
+			return nil, err
+		}
+		f.file = file
+	}
+	return f.file, nil
+}
+
+// read fills p, with zeros where the file has no bytes, and returns how many it had.
+func (f *lazyFile) read(p []byte, offset int64) (n int, err error) {
+	file, err := f.open(0)
+	if err == nil {
+		n, err = file.ReadAt(p, offset)
+	}
+	clear(p[n:])
+	if errors.Is(err, io.EOF) || errors.Is(err, fs.ErrNotExist) {
+		return n, nil
+	}
+	return n, err
+}
+
+func (f *lazyFile) write(p []byte, offset int64) error {
+	file, err := f.open(os.O_CREATE)
+	if err == nil {
+		_, err = file.WriteAt(p, offset)
+	}
+	return err
+}
+
+func (f *lazyFile) sync() error {
+	file, err := f.open(0)
+	if err != nil {
+		return err
+	}
+	return file.Sync()
+}
+
+// close ignores errors: only a sync promises anything.
+func (f *lazyFile) close() {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if f.file != nil {
+		_ = f.file.Close()
+		f.file = nil
+	}
+}
+
+func (s *Store) lazy(name string) *lazyFile { return &lazyFile{disk: s.files, name: name} }
 
 func (s *Store) mkdirs(names ...string) error {
 	for _, name := range names {

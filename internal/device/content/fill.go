@@ -14,23 +14,24 @@ func (v *Version) fetchAhead(block int) {
 	}
 }
 
-// fill is mend for a block that a partial body merely lacks, and reports whether it has stored that.
-// It replaces only zeros, which are no evidence, so other reads, fills and repairs go on meanwhile.
+// fill is mend for a block that a partial body merely lacks, and reports whether it has stored that. Readers of other blocks go on meanwhile.
 func (v *Version) fill(block int, good []byte) bool {
 	b := v.body
+	b.mending.Lock()
+	defer b.mending.Unlock()
 	b.mu.RLock()
 	defer b.mu.RUnlock()
 	if !b.partial.Load() || !b.hollow || !hasBlock(b.current, block, v.content.BlockHash(block)) || isZero(good) {
 		return false
 	}
-	file, err := b.file.Open(0)
+	file, err := b.file.open(0)
 	if err != nil {
 		return false
 	}
 	if info, err := file.Stat(); err != nil || info.Size() > blockStart(block) {
 		found, giveBack := v.store.borrow(len(good))
 		defer giveBack()
-		if _, err := b.file.Read(found, blockStart(block)); err != nil || !isZero(found) {
+		if _, err := b.file.read(found, blockStart(block)); err != nil || !isZero(found) {
 			return false
 		}
 	}

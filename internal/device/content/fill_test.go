@@ -2,7 +2,6 @@ package content
 
 import (
 	"testing"
-	"testing/synctest"
 
 	"github.com/stretchr/testify/require"
 )
@@ -27,18 +26,4 @@ func TestFetchingAheadReadsNoBlockFromTheDisk(t *testing.T) {
 	r.cfg.Buffers = nil
 	r.requireReads(data, v)
 	require.Equal(t, blocks, r.fetches())
-}
-
-func TestFillsDoNotTakeTurns(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		r := newRig(t, 1)
-		data := r.data(blockSize + pageSize)
-		v, err := r.Open(Name{}, Manifest{Content: r.publish(data), Body: r.NewID(), Partial: true})
-		require.NoError(t, err)
-		defer v.Close()
-		v.fetchAhead(0)
-		v.body.mending.Lock()
-		defer v.body.mending.Unlock()
-		require.True(t, v.fill(1, data[blockSize:]))
-	})
 }

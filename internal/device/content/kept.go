@@ -1,9 +1,7 @@
 package content
 
 import (
-	"bytes"
 	"errors"
-	"iter"
 
 	"vouch/internal/device/record"
 	"vouch/internal/wire"
@@ -21,7 +19,7 @@ func (v *Version) prepare(b *body) error {
 	}
 	for _, lost := range losing {
 		data, giveBack := s.borrow(lost.length)
-		_, err := b.file.Read(data, lost.offset) // Whoever reads the copy verifies it.
+		_, err := b.file.read(data, lost.offset) // Whoever reads the copy verifies it.
 		if err == nil {
 			err = s.keep(b, lost.hash, data, lasting)
 		}
@@ -48,10 +46,10 @@ type storedBlock struct {
 func (v *Version) aboutToLose(b *body, readers []*wire.Content) (losing []storedBlock, bytes int64) {
 	listed := map[wire.Hash]bool{}
 	for _, reader := range readers {
-		for block := range lacked(reader, v.content) {
+		for block := range blockCount(reader) {
 			hash, length := reader.BlockHash(block), reader.BlockLength(block)
 			_, kept := b.kept[hash]
-			if kept || listed[hash] || IsHole(reader, block) ||
+			if kept || listed[hash] || hasBlock(v.content, block, hash) || IsHole(reader, block) ||
 				blockStart(block)+int64(length) <= v.state.Current.Intact {
 				continue
 			}
@@ -62,23 +60,6 @@ func (v *Version) aboutToLose(b *body, readers []*wire.Content) (losing []stored
 		}
 	}
 	return losing, bytes
-}
-
-// lacked yields the blocks of some content that another does not have in the same place.
-func lacked(c, other *wire.Content) iter.Seq[int] {
-	return func(yield func(int) bool) {
-		for first := 0; first < blockCount(c); first += wire.SheetBytes / wire.HashSize {
-			sheet := c.HashesFrom(first)
-			if first < blockCount(other) && bytes.Equal(sheet, other.HashesFrom(first)) {
-				continue
-			}
-			for i := range len(sheet) / wire.HashSize {
-				if !hasBlock(other, first+i, wire.Hash(sheet[i*wire.HashSize:])) && !yield(first+i) {
-					return
-				}
-			}
-		}
-	}
 }
 
 // othersOn returns what else is read from a body, the versions and overlays that
@@ -113,19 +94,19 @@ func (v *Version) othersOn(b *body) (readers []*wire.Content, passed []*Version,
 // last gets its name only once it is whole: a torn one would hide the good bytes after a restart.
 func (s *Store) keep(b *body, hash wire.Hash, data []byte, lasting bool) error {
 	file := s.lazy(draftPath(b.id, keepingSuffix))
-	defer file.Close()
-	err := file.Write(data, 0)
+	defer file.close()
+	err := file.write(data, 0)
 	if err == nil && lasting {
-		err = file.Sync()
+		err = file.sync()
 	}
 	if err == nil {
-		err = s.cfg.Disk.Rename(file.Name, b.keptPath(hash))
+		err = s.cfg.Disk.Rename(file.name, b.keptPath(hash))
 	}
 	if err == nil && lasting {
 		err = s.cfg.Disk.SyncDir(draftsDir)
 	}
 	if err != nil {
-		return errors.Join(err, s.removeFile(file.Name))
+		return errors.Join(err, s.removeFile(file.name))
 	}
 	s.noteKept(b, hash)
 	return nil

@@ -80,7 +80,7 @@ func (m *mover) free() error {
 		return err
 	}
 	for _, run := range m.copied {
-		if side, err := m.v.side(run.Source).Open(0); err == nil {
+		if side, err := m.v.side(run.Source).open(0); err == nil {
 			_ = side.PunchHole(run.Offset, run.End-run.Offset) // Tidy frees it otherwise.
 		}
 	}
@@ -90,7 +90,7 @@ func (m *mover) free() error {
 
 // readWritten reads a side's pages unverified. Those that an Apply has moved come from the body.
 func (v *Version) readWritten(source record.Source, p []byte, offset int64) (int, error) {
-	n, err := v.side(source).Read(p, offset)
+	n, err := v.side(source).read(p, offset)
 	if !v.state.Overlay || !v.state.Applied {
 		return n, err
 	}
@@ -100,7 +100,7 @@ func (v *Version) readWritten(source record.Source, p []byte, offset int64) (int
 			continue
 		}
 		moved := make([]byte, len(page)) // A power cut may leave a page half freed.
-		if _, err = v.body.file.Read(moved, start); isZero(page) || v.state.Current.Match(start, moved) {
+		if _, err = v.body.file.read(moved, start); isZero(page) || v.state.Current.Match(start, moved) {
 			copy(page, moved)
 		}
 	}
@@ -119,14 +119,14 @@ func (d *Draft) moveAside(reason string) (quarantine.Item, error) {
 	if err := v.gatherOnSideA(); err != nil {
 		return quarantine.Item{}, err
 	}
-	return v.quarantine().Move(v.currentName().Path, reason, v.sides[0].Name)
+	return v.quarantine().Move(v.currentName().Path, reason, v.sides[0].name)
 }
 
 // gatherOnSideA changes no page that the draft reads.
 func (v *Version) gatherOnSideA() error {
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	file, err := v.sides[0].Open(os.O_CREATE)
+	file, err := v.sides[0].open(os.O_CREATE)
 	if err != nil {
 		return err
 	}

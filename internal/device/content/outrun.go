@@ -7,6 +7,7 @@ import (
 
 	"vouch/internal/device/patient"
 	"vouch/internal/device/record"
+	"vouch/internal/wire"
 )
 
 // A journal from a backup is whole, but wrong about the bodies that have been written since. Acting
@@ -22,7 +23,7 @@ func (r *recovery) readJournal() ([]*record.Replayed, uint64, error) {
 		return replayed, lastOrder, err
 	}
 	if r.cfg.Harmed != nil {
-		r.directories.First = r.cfg.Harmed(behind)
+		r.directories.first = r.cfg.Harmed(behind)
 	}
 	if behind {
 		replayed, err = r.forgetOutrun(replayed)
@@ -73,7 +74,7 @@ func (r *recovery) hasOutrun(body ID, drafts []*record.Replayed) (bool, error) {
 		return true, nil
 	}
 	holds := func(f *record.Frozen) bool {
-		return f != nil && ID(f.Body) == body && !Differ(found.Content, f.Content())
+		return f != nil && ID(f.Body) == body && !Differ(found.Content, &wire.Content{Size: f.Size, Hashes: f.Hashes})
 	}
 	return err == nil && !slices.ContainsFunc(drafts, func(d *record.Replayed) bool { return holds(d.Sealed) || holds(d.Base) }), err
 }

@@ -7,7 +7,6 @@ import (
 	"io"
 
 	"vouch/internal/blockcodec"
-	"vouch/internal/device/content/lazy"
 	"vouch/internal/device/record"
 	"vouch/internal/wire"
 )
@@ -100,7 +99,7 @@ func (v *Version) readLayered(ctx context.Context, layout *record.Layout, pages 
 	return nil
 }
 
-func (v *Version) side(source record.Source) *lazy.File { return v.sides[source-record.SideA] }
+func (v *Version) side(source record.Source) *lazyFile { return v.sides[source-record.SideA] }
 
 func (v *Version) readSide(layout *record.Layout, run record.Run, part []byte) error {
 	for range 2 { // This is the only copy, so a flip in the buffer must not condemn it.

@@ -38,15 +38,15 @@ func (s *Store) Vouch(id ID) {
 // that the body does not; any other error, that it is not known yet.
 func (s *Store) Reclaim(name Name, id ID, want *wire.Content) (*Version, error) {
 	manifest, err := s.Identify(Path(id))
-	if errors.Is(err, fs.ErrNotExist) || err == nil && !same(manifest.Content, want) {
+	if errors.Is(err, fs.ErrNotExist) || err == nil && !manifest.Content.EqualVT(want) {
 		return nil, ErrDamaged
 	} else if err != nil {
 		return nil, err
 	}
 	manifest.Body = id
 	file := s.lazy(Path(id))
-	defer file.Close()
-	if err := errors.Join(file.Sync(), s.cfg.Disk.SyncDir(bodiesDir)); err != nil {
+	defer file.close()
+	if err := errors.Join(file.sync(), s.cfg.Disk.SyncDir(bodiesDir)); err != nil {
 		return nil, err
 	}
 	layout := &record.Layout{Size: int64(want.Size)}

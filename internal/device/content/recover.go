@@ -12,8 +12,6 @@ import (
 
 	lru "github.com/hashicorp/golang-lru/v2"
 
-	"vouch/internal/device/content/lazy"
-	"vouch/internal/device/content/spool"
 	"vouch/internal/device/patient"
 	"vouch/internal/device/record"
 	"vouch/internal/disk"
@@ -23,7 +21,7 @@ import (
 // recovery rebuilds what was in flight from the journal.
 type recovery struct {
 	*Store
-	directories *lazy.Directories
+	directories *withDirectories
 	versions    map[uint64]*Version
 	reported    []Recovered
 }
@@ -35,10 +33,10 @@ func Open(cfg Config) (*Store, []Recovered, error) {
 	if err != nil {
 		return nil, nil, err
 	}
-	directories := &lazy.Directories{FS: cfg.Disk, Names: []string{bodiesDir, draftsDir}}
+	directories := &withDirectories{FS: cfg.Disk}
 	cfg.Disk = directories
 	s := &Store{
-		cfg: cfg, files: cfg.Disk, sums: sums, hashers: make(chan struct{}, parallelism), spool: spool.Spool{Home: cfg.Memory},
+		cfg: cfg, files: cfg.Disk, sums: sums, hashers: make(chan struct{}, parallelism), spool: spool{home: cfg.Memory},
 		bodies: map[ID]*body{}, untidy: map[*Version]struct{}{}, swept: map[*body]struct{}{}, torn: map[*Version]struct{}{},
 	}
 	if cfg.Descriptors > 0 {
@@ -167,7 +165,7 @@ func (v *Version) verify() (bool, error) {
 		return true, nil
 	}
 	err := patient.Try(v.store.cfg.Disk, func() error {
-		return v.eachUnsynced(false, func(*lazy.File, []byte, int64) error { return nil })
+		return v.eachUnsynced(false, func(*lazyFile, []byte, int64) error { return nil })
 	})
 	if errors.Is(err, ErrDamaged) || errors.Is(err, patient.ErrBad) {
 		return false, nil
@@ -205,7 +203,7 @@ func (v *Version) distrustCache() {
 
 func (v *Version) leftAnything() bool {
 	for _, side := range v.sides {
-		if _, err := v.store.cfg.Disk.Lstat(side.Name); !errors.Is(err, fs.ErrNotExist) {
+		if _, err := v.store.cfg.Disk.Lstat(side.name); !errors.Is(err, fs.ErrNotExist) {
 			return true
 		}
 	}

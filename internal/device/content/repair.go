@@ -8,7 +8,6 @@ import (
 	"io/fs"
 	"os"
 
-	"vouch/internal/device/content/lazy"
 	"vouch/internal/device/quarantine"
 	"vouch/internal/device/record"
 	"vouch/internal/device/verdict"
@@ -208,7 +207,7 @@ func (v *Version) mend(name Name, block int, good []byte) (item string, damaged 
 	partial := b.partial.Load()
 	bad, giveBack := s.borrow(len(good))
 	defer giveBack()
-	n, unreadable := b.file.Read(bad, blockStart(block))
+	n, unreadable := b.file.read(bad, blockStart(block))
 	if n == len(good) && bytes.Equal(bad, good) {
 		return "", false, nil // Another reader got here first.
 	} else if inconclusive(unreadable) {
@@ -244,7 +243,7 @@ func (s *Store) syncBody(file disk.File, andName bool) error {
 }
 
 func (b *body) openToMend() (disk.File, int64, error) {
-	file, err := b.file.Open(os.O_CREATE)
+	file, err := b.file.open(os.O_CREATE)
 	if err != nil {
 		return nil, 0, err
 	}
@@ -289,12 +288,12 @@ func (s *Store) keepEvidence(name Name, b *body, size, offset, end int64) (strin
 }
 
 // copyRange copies all but bad sectors. Evidence with a gap is better than none.
-func (s *Store) copyRange(to disk.File, from *lazy.File, offset, end int64) error {
+func (s *Store) copyRange(to disk.File, from *lazyFile, offset, end int64) error {
 	buffer, giveBack := s.borrow(smallFile)
 	defer giveBack()
 	for ; offset < end; offset += smallFile {
 		part := buffer[:min(smallFile, end-offset)]
-		if err := salvage(part, func(p []byte, at int) (int, error) { return from.Read(p, offset+int64(at)) }); inconclusive(err) {
+		if err := salvage(part, func(p []byte, at int) (int, error) { return from.read(p, offset+int64(at)) }); inconclusive(err) {
 			return err
 		}
 		if _, err := to.WriteAt(part, offset); err != nil {

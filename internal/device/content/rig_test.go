@@ -11,7 +11,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"vouch/internal/device/content/spool"
 	"vouch/internal/device/quarantine"
 	"vouch/internal/disk"
 	"vouch/internal/sim/faultdisk"
@@ -31,7 +30,7 @@ type rig struct {
 	ctx       context.Context
 	medium    *faultdisk.Disk
 	fs        disk.FS
-	memory    spool.Memory
+	memory    Memory
 	ram       *faultmemory.Memory
 	bytes     *rand.ChaCha8
 	random    *rand.Rand

@@ -1,6 +1,7 @@
 package content
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -159,7 +160,7 @@ func (d *Draft) seal(expected *wire.Content) (*Version, error) {
 	if err := d.v.checkLayout(); err != nil {
 		return nil, err
 	}
-	if expected != nil && !wire.SameHashes(content, expected) {
+	if expected != nil && !bytes.Equal(content.Hashes, expected.Hashes) {
 		return nil, ErrDamaged
 	}
 	return d.sealAs(content), nil
@@ -276,7 +277,7 @@ func (v *Version) saveSums(b *body, content *wire.Content) {
 		return
 	}
 	file := v.store.lazy(recordPath(b.id))
-	defer file.Close()
+	defer file.close()
 	for block := range blockCount(content) {
 		hash := content.BlockHash(block)
 		if IsHole(content, block) || v.base != nil && v.base.body == b && hasBlock(v.base.content, block, hash) {

@@ -79,7 +79,7 @@ func (s *Store) addSpare() bool {
 	s.mu.Lock()
 	b := s.body(id)
 	s.mu.Unlock()
-	if _, err := b.file.Open(os.O_CREATE | os.O_EXCL); err != nil {
+	if _, err := b.file.open(os.O_CREATE | os.O_EXCL); err != nil {
 		s.dropSpare(id)
 		return false
 	}
@@ -94,6 +94,6 @@ func (s *Store) dropSpare(id ID) {
 	b := s.body(id)
 	delete(s.bodies, id)
 	s.mu.Unlock()
-	b.file.Close()
+	b.file.close()
 	_ = s.removeFile(Path(id)) // It becomes a leftover.
 }

@@ -12,7 +12,6 @@ import (
 	lru "github.com/hashicorp/golang-lru/v2"
 	"golang.org/x/sync/singleflight"
 
-	"vouch/internal/device/content/spool"
 	"vouch/internal/device/patient"
 	"vouch/internal/device/record"
 	"vouch/internal/disk"
@@ -34,7 +33,7 @@ type Store struct {
 	sums    *lru.Cache[wire.Hash, record.Sums]
 	repairs singleflight.Group
 	hashers chan struct{}
-	spool   spool.Spool
+	spool   spool
 	arrived sync.Map // An arrival for each wire.BlockKey.
 
 	ctx        context.Context
@@ -63,11 +62,11 @@ func (s *Store) Close() error {
 	s.cancel()
 	s.mu.Unlock()
 	s.background.Wait()
-	s.spool.RemoveIfIdle()
+	s.spool.removeIfIdle()
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for _, b := range s.bodies {
-		b.file.Close()
+		b.file.close()
 		for v := range b.versions {
 			v.closeSides()
 		}
@@ -126,7 +125,7 @@ func (s *Store) Adopt(name Name, manifest Manifest) (*Version, error) {
 }
 
 func (s *Store) open(name Name, manifest Manifest, adopt bool) (*Version, error) {
-	if manifest.Content = manifest.Content.Unfolded(); manifest.Content == nil {
+	if manifest.Content == nil {
 		manifest.Content = &wire.Content{}
 	}
 	if manifest.Body == 0 || len(manifest.Content.Hashes) != blockCount(manifest.Content)*wire.HashSize {

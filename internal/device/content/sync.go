@@ -8,7 +8,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"vouch/internal/device/content/lazy"
 	"vouch/internal/device/record"
 )
 
@@ -186,12 +185,12 @@ func (v *Version) syncSides(sealed bool, syncBodies func() error) error {
 	var group errgroup.Group
 	for i, side := range v.sides {
 		if v.written[i] {
-			group.Go(side.Sync)
+			group.Go(side.sync)
 		}
-		if isNew := v.written[i] && !v.named[i]; isNew && syncBodies != nil && path.Dir(side.Name) == bodiesDir {
+		if isNew := v.written[i] && !v.named[i]; isNew && syncBodies != nil && path.Dir(side.name) == bodiesDir {
 			group.Go(syncBodies)
 		} else if isNew {
-			group.Go(func() error { return side.Disk.SyncDir(path.Dir(side.Name)) })
+			group.Go(func() error { return side.disk.SyncDir(path.Dir(side.name)) })
 		}
 	}
 	if err := group.Wait(); err != nil {
@@ -212,11 +211,11 @@ func (v *Version) rewriteIfSuspect(sealed bool) error {
 	if !suspect {
 		return nil
 	}
-	return v.eachUnsynced(sealed, func(side *lazy.File, data []byte, offset int64) error { return side.Write(data, offset) })
+	return v.eachUnsynced(sealed, func(side *lazyFile, data []byte, offset int64) error { return side.write(data, offset) })
 }
 
 // eachUnsynced verifies and visits the pages written since the last sync, and some that were not.
-func (v *Version) eachUnsynced(evenDamaged bool, visit func(side *lazy.File, data []byte, offset int64) error) error {
+func (v *Version) eachUnsynced(evenDamaged bool, visit func(side *lazyFile, data []byte, offset int64) error) error {
 	layout := v.state.Current
 	for run := range layout.Runs(0, layout.Size) {
 		if run.Source < record.SideA || layout.SameBlock(v.state.Synced, run.Offset/blockSize) {

@@ -62,7 +62,7 @@ func (s *Store) FreeNow() {
 		for v := range b.versions {
 			for i, side := range v.sides {
 				if v.hasSide[i] {
-					_ = s.removeFile(side.Name)
+					_ = s.removeFile(side.name)
 				}
 			}
 		}
@@ -171,8 +171,8 @@ func (s *Store) forget(chores []chore) error {
 	for _, c := range chores {
 		for i, side := range c.v.sides {
 			if c.spent && c.v.hasSide[i] {
-				side.Close()
-				if err := s.removeFile(side.Name); err != nil {
+				side.close()
+				if err := s.removeFile(side.name); err != nil {
 					return err
 				}
 			}
@@ -256,9 +256,9 @@ func (s *Store) unneeded(b *body) (kept map[wire.Hash]struct{}, unused bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for v := range b.versions {
-		if v.flat && len(kept) > 0 {
-			for block := range lacked(v.content, b.current) {
-				delete(kept, v.content.BlockHash(block))
+		for block := 0; v.flat && len(kept) > 0 && block < blockCount(v.content); block++ {
+			if hash := v.content.BlockHash(block); !hasBlock(b.current, block, hash) {
+				delete(kept, hash)
 			}
 		}
 	}

@@ -7,7 +7,6 @@ import (
 	"errors"
 	"io"
 
-	"vouch/internal/device/content/spool"
 	"vouch/internal/device/quarantine"
 	"vouch/internal/device/record"
 	"vouch/internal/disk"
@@ -37,7 +36,7 @@ type NoFetchKey struct{}
 // called from any goroutine; only Fetch may block.
 type Config struct {
 	// Memory, if set, lets a stream of appends be answered before it is stored.
-	Memory     spool.Memory
+	Memory     Memory
 	Disk       disk.FS // Rooted at the device's state directory.
 	Quarantine *quarantine.Store
 	Random     io.Reader
@@ -135,11 +134,11 @@ func (id ID) String() string {
 }
 
 func (m Manifest) frozen() *record.Frozen {
-	return (&record.Frozen{Body: uint64(m.Body), Sums: m.Record, Partial: m.Partial}).With(record.Sheets.Fold(m.Content))
+	return &record.Frozen{Body: uint64(m.Body), Size: m.Content.Size, Hashes: m.Content.Hashes, Sums: m.Record, Partial: m.Partial}
 }
 
 func manifestOf(f *record.Frozen) Manifest {
-	return Manifest{Content: f.Content(), Body: ID(f.Body), Record: f.Sums, Partial: f.Partial}
+	return Manifest{Content: &wire.Content{Size: f.Size, Hashes: f.Hashes}, Body: ID(f.Body), Record: f.Sums, Partial: f.Partial}
 }
 
 func (n Name) label() *record.Label {

@@ -1,14 +1,12 @@
 package content
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
 	"maps"
 	"slices"
-	"weak"
 
 	"vouch/internal/device/record"
 	"vouch/internal/wire"
@@ -51,11 +49,6 @@ func Unhashed(content *wire.Content) bool {
 	return false
 }
 
-// same is false for content that is not known.
-func same(a, b *wire.Content) bool {
-	return a != nil && b != nil && a.Size == b.Size && wire.SameHashes(a, b)
-}
-
 // Differ reports whether two contents are known to, whatever their stand-ins hide.
 func Differ(a, b *wire.Content) bool {
 	if a.GetSize() != b.GetSize() {
@@ -71,12 +64,7 @@ func Differ(a, b *wire.Content) bool {
 
 // Unhashed reports whether the version needs Hash. Until then it can be read,
 // edited, synced and set aside, but neither uploaded nor applied.
-func (v *Version) Unhashed() bool {
-	v.store.mu.Lock()
-	content := v.manifest.Content
-	v.store.mu.Unlock()
-	return Unhashed(content)
-}
+func (v *Version) Unhashed() bool { return Unhashed(v.Manifest().Content) }
 
 // Hash finds the hashes that Seal could not, and puts them in the manifest. A
 // block whose error is hopeless keeps a stand-in for good, and so counts as damaged.
@@ -124,32 +112,19 @@ func (v *Version) takeHashes(content *wire.Content) (Manifest, []*Version) {
 	// The rest of v.content is read with no lock, but a stand-in only through the manifest.
 	for block := range blockCount(content) {
 		if hash := content.BlockHash(block); awaited(v.content.BlockHash(block)) {
-			copy(v.content.HashesFrom(block), hash[:])
+			copy(v.content.Hashes[block*wire.HashSize:], hash[:])
 		}
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	v.manifest, v.sums = manifest, manifest.Record
-	v.manifest.Content, v.unfolded = record.Sheets.Fold(content), weak.Make(content)
 	return manifest, slices.Collect(maps.Keys(v.children))
 }
 
 // setManifest needs the store's lock.
 func (v *Version) setManifest(manifest Manifest) {
-	manifest.Content = record.Sheets.Fold(manifest.Content)
 	v.manifest, v.content, v.sums = manifest, manifest.Content, manifest.Record
 	if Unhashed(v.content) {
-		v.content = withOwnStandIns(v.content)
+		v.content = v.content.CloneVT() // takeHashes changes it in place.
 	}
-}
-
-// withOwnStandIns copies what takeHashes changes in place.
-func withOwnStandIns(c *wire.Content) *wire.Content {
-	own := c.CloneVT()
-	for i, sheet := range c.Sheets {
-		if !bytes.Contains(sheet, []byte(notYetMark)) {
-			own.Sheets[i] = sheet
-		}
-	}
-	return own
 }

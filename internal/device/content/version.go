@@ -4,9 +4,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
-	"weak"
 
-	"vouch/internal/device/content/lazy"
 	"vouch/internal/device/record"
 	"vouch/internal/wire"
 )
@@ -20,7 +18,7 @@ import (
 type Version struct {
 	store   *Store
 	state   *record.Draft // Nil if it came from Open. Only the journal changes it.
-	sides   [2]*lazy.File
+	sides   [2]*lazyFile
 	hasSide [2]bool // Sides that may exist as files of their own.
 	content *wire.Content
 	sums    []byte // Manifest.Record.
@@ -44,8 +42,7 @@ type Version struct {
 
 	// Under the store's lock.
 	name         Name
-	manifest     Manifest // Folded, unless it came from Open.
-	unfolded     weak.Pointer[wire.Content]
+	manifest     Manifest
 	opens        int
 	children     map[*Version]struct{} // Overlays that read through it.
 	journaled    bool
@@ -65,14 +62,7 @@ func (v *Version) ID() ID { return ID(v.state.GetId()) }
 func (v *Version) Manifest() Manifest {
 	v.store.mu.Lock()
 	defer v.store.mu.Unlock()
-	manifest := v.manifest
-	if manifest.Content.IsFolded() {
-		if manifest.Content = v.unfolded.Value(); manifest.Content == nil {
-			manifest.Content = v.manifest.Content.Unfolded()
-			v.unfolded = weak.Make(manifest.Content)
-		}
-	}
-	return manifest
+	return v.manifest
 }
 
 func (v *Version) currentName() Name {
@@ -153,7 +143,7 @@ func (v *Version) release() {
 func (v *Version) closeSides() {
 	for _, side := range v.sides {
 		if side != nil && side != v.body.file {
-			side.Close()
+			side.close()
 		}
 	}
 }

@@ -133,12 +133,12 @@ type run struct {
 
 func (d *Draft) writeRun(r run) error {
 	d.v.hasSide[r.side-record.SideA] = d.v.state.Overlay || r.side == record.SideB
-	if _, err := d.v.side(r.side).Open(os.O_CREATE); err != nil {
+	if _, err := d.v.side(r.side).open(os.O_CREATE); err != nil {
 		return err
 	}
 	d.v.written[r.side-record.SideA] = true
 	d.scattered = d.scattered || r.side == record.SideB
-	return d.v.side(r.side).Write(r.pages, r.offset)
+	return d.v.side(r.side).write(r.pages, r.offset)
 }
 
 type pagePlace struct {

@@ -52,7 +52,7 @@ func (v *Version) writeBlockOut(block int) bool {
 	if retired || v.durable.Load() || v.store.ctx.Err() != nil {
 		return false
 	}
-	file, err := v.sides[0].Open(0)
+	file, err := v.sides[0].open(0)
 	if err == nil {
 		err = file.WriteOut(blockStart(block), blockSize)
 	}

@@ -12,9 +12,7 @@ type ContentKey struct {
 }
 
 // KeyOf returns the key of some content.
-func KeyOf(c *wire.Content) ContentKey {
-	return ContentKey{c.GetSize(), wire.Sum(c.Unfolded().GetHashes())}
-}
+func KeyOf(c *wire.Content) ContentKey { return ContentKey{c.GetSize(), wire.Sum(c.GetHashes())} }
 
 // PartsOf lists what tells a download of some content from an edit of one. A large download may have holes, so
 // that is its blocks. A small one may be torn, and is edited in place only by cutting a large one, so that is its size.
@@ -43,7 +41,7 @@ func ChangedBlocks(before, after *wire.Content) []uint32 {
 
 // SharesBlocks reports whether two contents have a block in the same position.
 func SharesBlocks(a, b *wire.Content) bool {
-	return a.GetSize() > 0 && len(ChangedBlocks(a, b)) < wire.BlockCount(b.GetSize())
+	return len(a.GetHashes()) > 0 && len(ChangedBlocks(a, b)) < wire.BlockCount(b.GetSize())
 }
 
 // IndexOfBlock returns the first block with a hash, or a negative number.

@@ -38,13 +38,3 @@ func HasConflictName(e *Entry) bool {
 
 // StoredBytes is the size of the revision that an entry has whole on this disk.
 func StoredBytes(e *Entry) int64 { return int64(e.LastWhole().GetContent().GetSize()) }
-
-// AsEarlier returns the saved content, if any, as it should be kept in Earlier.
-func (e *Entry) AsEarlier() []*Stored {
-	if e.Saved == nil {
-		return nil
-	}
-	old := e.Saved.CloneVT()
-	old.Parent, old.Attributes = e.Agreed.GetParent(), e.Saved.Attributes
-	return []*Stored{old}
-}

@@ -15,7 +15,7 @@ import (
 
 // SameContent treats no content and empty content alike.
 func SameContent(a, b *wire.Content) bool {
-	return a.GetSize() == b.GetSize() && wire.SameHashes(a, b) && bytes.Equal(a.GetLinkTarget(), b.GetLinkTarget())
+	return a.GetSize() == b.GetSize() && bytes.Equal(a.GetHashes(), b.GetHashes()) && bytes.Equal(a.GetLinkTarget(), b.GetLinkTarget())
 }
 
 // SameAttributes treats no attributes and zero ones alike.

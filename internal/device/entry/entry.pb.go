@@ -567,7 +567,6 @@ type Stored struct {
 	Place         *wire.Place            `protobuf:"bytes,71,opt,name=place,proto3" json:"place,omitempty"`                                      // On earlier ones: where it was, if sync has since moved the file with later content.
 	WasShared     bool                   `protobuf:"varint,90,opt,name=was_shared,json=wasShared,proto3" json:"was_shared,omitempty"`            // Everyone had it until it was moved to an ignored place.
 	Check         Check                  `protobuf:"varint,23,opt,name=check,proto3,enum=vouch.entry.Check" json:"check,omitempty"`
-	Placeholder   bool                   `protobuf:"varint,24,opt,name=placeholder,proto3" json:"placeholder,omitempty"` // It is a new, empty file that was spared the wait for its content.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -749,13 +748,6 @@ func (x *Stored) GetCheck() Check {
 	return Check_USUAL
 }
 
-func (x *Stored) GetPlaceholder() bool {
-	if x != nil {
-		return x.Placeholder
-	}
-	return false
-}
-
 // Agreed is the entry as the servers will see it after the queued ops.
 type Agreed struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -893,7 +885,6 @@ type Draft struct {
 	BuiltOn       bool     `protobuf:"varint,51,opt,name=built_on,json=builtOn,proto3" json:"built_on,omitempty"` // It was written to while held, or through several handles, so it may hold finished saves.
 	Appended      bool     `protobuf:"varint,52,opt,name=appended,proto3" json:"appended,omitempty"`              // While held, it was only appended to.
 	Closed        bool     `protobuf:"varint,55,opt,name=closed,proto3" json:"closed,omitempty"`                  // Its writers have closed it, and their fate is awaited.
-	Turn          uint64   `protobuf:"varint,58,opt,name=turn,proto3" json:"turn,omitempty"`                      // The one that it keeps meanwhile.
 	Writer        []byte   `protobuf:"bytes,56,opt,name=writer,proto3" json:"writer,omitempty"`                   // The name of the program that wrote last, if that is known.
 	Unread        bool     `protobuf:"varint,60,opt,name=unread,proto3" json:"unread,omitempty"`                  // It destroys a colleague's content, which its program was not seen to read.
 	Sittings      uint32   `protobuf:"varint,170,opt,name=sittings,proto3" json:"sittings,omitempty"`             // How often programs have come back to write to it while it was held.
@@ -1010,13 +1001,6 @@ func (x *Draft) GetClosed() bool {
 	return false
 }
 
-func (x *Draft) GetTurn() uint64 {
-	if x != nil {
-		return x.Turn
-	}
-	return 0
-}
-
 func (x *Draft) GetWriter() []byte {
 	if x != nil {
 		return x.Writer
@@ -1061,7 +1045,6 @@ type Queued struct {
 	Bytes         *Stored                `protobuf:"bytes,4,opt,name=bytes,proto3" json:"bytes,omitempty"`           // Without content and attributes, which the op has.
 	Blocks        []uint32               `protobuf:"varint,5,rep,packed,name=blocks,proto3" json:"blocks,omitempty"` // Those that the servers may lack.
 	Resent        *Resent                `protobuf:"bytes,150,opt,name=resent,proto3" json:"resent,omitempty"`       // Set if it sends again what the servers lost.
-	Paths         [][]byte               `protobuf:"bytes,172,rep,name=paths,proto3" json:"paths,omitempty"`         // Those that a postponed save has had in its folder, the latest last.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1138,13 +1121,6 @@ func (x *Queued) GetResent() *Resent {
 	return nil
 }
 
-func (x *Queued) GetPaths() [][]byte {
-	if x != nil {
-		return x.Paths
-	}
-	return nil
-}
-
 // Resent says, on a file's last such op, how the file stood before they were planned.
 type Resent struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1217,7 +1193,6 @@ type Folder struct {
 	RolledBack    bool                   `protobuf:"varint,7,opt,name=rolled_back,json=rolledBack,proto3" json:"rolled_back,omitempty"` // The snapshot being taken is of another history than the device has seen.
 	Taking        *wire.Cursor           `protobuf:"bytes,45,opt,name=taking,proto3" json:"taking,omitempty"`                           // The position of that snapshot, until it is whole.
 	AddedNs       int64                  `protobuf:"fixed64,40,opt,name=added_ns,json=addedNs,proto3" json:"added_ns,omitempty"`        // When it appeared in the mount.
-	Unlisted      bool                   `protobuf:"varint,171,opt,name=unlisted,proto3" json:"unlisted,omitempty"`                     // The servers have yet to list all of its files to this index.
 	Stopped       uint64                 `protobuf:"varint,170,opt,name=stopped,proto3" json:"stopped,omitempty"`                       // The position of the last op that has waited at the brake, and so may have been approved.
 	Forks         []*wire.Fork           `protobuf:"bytes,90,rep,name=forks,proto3" json:"forks,omitempty"`                             // Those in the history that it has followed, oldest first.
 	unknownFields protoimpl.UnknownFields
@@ -1315,13 +1290,6 @@ func (x *Folder) GetAddedNs() int64 {
 		return x.AddedNs
 	}
 	return 0
-}
-
-func (x *Folder) GetUnlisted() bool {
-	if x != nil {
-		return x.Unlisted
-	}
-	return false
 }
 
 func (x *Folder) GetStopped() uint64 {
@@ -1447,7 +1415,7 @@ const file_entry_proto_rawDesc = "" +
 	"unsyncedIn\x88\x01\x01\x12,\n" +
 	"\x12by_version_control\x18P \x01(\bR\x10byVersionControl\x121\n" +
 	"\rsettled_doubt\x183 \x01(\v2\f.vouch.DoubtR\fsettledDoubtB\x0e\n" +
-	"\f_unsynced_inJ\x04\b\x14\x10\x15\"\xb0\x05\n" +
+	"\f_unsynced_inJ\x04\b\x14\x10\x15\"\x8e\x05\n" +
 	"\x06Stored\x121\n" +
 	"\n" +
 	"attributes\x18\x01 \x01(\v2\x11.vouch.AttributesR\n" +
@@ -1473,8 +1441,7 @@ const file_entry_proto_rawDesc = "" +
 	"\x05place\x18G \x01(\v2\f.vouch.PlaceR\x05place\x12\x1d\n" +
 	"\n" +
 	"was_shared\x18Z \x01(\bR\twasShared\x12(\n" +
-	"\x05check\x18\x17 \x01(\x0e2\x12.vouch.entry.CheckR\x05check\x12 \n" +
-	"\vplaceholder\x18\x18 \x01(\bR\vplaceholder\"D\n" +
+	"\x05check\x18\x17 \x01(\x0e2\x12.vouch.entry.CheckR\x05check\"D\n" +
 	"\x06Agreed\x12\x16\n" +
 	"\x06parent\x18\x01 \x01(\fR\x06parent\x12\"\n" +
 	"\x05place\x18\x02 \x01(\v2\f.vouch.PlaceR\x05place\"j\n" +
@@ -1482,7 +1449,7 @@ const file_entry_proto_rawDesc = "" +
 	"\x02op\x18\x01 \x01(\fR\x02op\x12\x16\n" +
 	"\x06parent\x18\x02 \x01(\fR\x06parent\x12\x16\n" +
 	"\x06blocks\x18\x03 \x03(\rR\x06blocks\x12 \n" +
-	"\voverwritten\x18\x04 \x01(\bR\voverwritten\"\xe4\x03\n" +
+	"\voverwritten\x18\x04 \x01(\bR\voverwritten\"\xd0\x03\n" +
 	"\x05Draft\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x121\n" +
 	"\n" +
@@ -1496,27 +1463,25 @@ const file_entry_proto_rawDesc = "" +
 	"\brecovery\x182 \x01(\x0e2\x15.vouch.entry.RecoveryR\brecovery\x12\x19\n" +
 	"\bbuilt_on\x183 \x01(\bR\abuiltOn\x12\x1a\n" +
 	"\bappended\x184 \x01(\bR\bappended\x12\x16\n" +
-	"\x06closed\x187 \x01(\bR\x06closed\x12\x12\n" +
-	"\x04turn\x18: \x01(\x04R\x04turn\x12\x16\n" +
+	"\x06closed\x187 \x01(\bR\x06closed\x12\x16\n" +
 	"\x06writer\x188 \x01(\fR\x06writer\x12\x16\n" +
 	"\x06unread\x18< \x01(\bR\x06unread\x12\x1b\n" +
 	"\bsittings\x18\xaa\x01 \x01(\rR\bsittings\x12\x1a\n" +
 	"\bunmarked\x189 \x01(\bR\bunmarked\x12\x1e\n" +
 	"\n" +
 	"misgivings\x18\x17 \x03(\tR\n" +
-	"misgivingsJ\x04\b\a\x10\b\"\xe3\x01\n" +
+	"misgivingsJ\x04\b\a\x10\b\"\xcc\x01\n" +
 	"\x06Queued\x12\x19\n" +
 	"\x02op\x18\x01 \x01(\v2\t.vouch.OpR\x02op\x12\x14\n" +
 	"\x05entry\x18\x02 \x01(\x06R\x05entry\x12 \n" +
 	"\x04from\x18\x03 \x01(\v2\f.vouch.PlaceR\x04from\x12)\n" +
 	"\x05bytes\x18\x04 \x01(\v2\x13.vouch.entry.StoredR\x05bytes\x12\x16\n" +
 	"\x06blocks\x18\x05 \x03(\rR\x06blocks\x12,\n" +
-	"\x06resent\x18\x96\x01 \x01(\v2\x13.vouch.entry.ResentR\x06resent\x12\x15\n" +
-	"\x05paths\x18\xac\x01 \x03(\fR\x05paths\"b\n" +
+	"\x06resent\x18\x96\x01 \x01(\v2\x13.vouch.entry.ResentR\x06resent\"b\n" +
 	"\x06Resent\x12\x17\n" +
 	"\ais_last\x18\x01 \x01(\bR\x06isLast\x12+\n" +
 	"\brevision\x18\x02 \x01(\v2\x0f.vouch.RevisionR\brevision\x12\x12\n" +
-	"\x04work\x18\x03 \x01(\fR\x04work\"\xe1\x02\n" +
+	"\x04work\x18\x03 \x01(\fR\x04work\"\xc4\x02\n" +
 	"\x06Folder\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x16\n" +
@@ -1529,8 +1494,7 @@ const file_entry_proto_rawDesc = "" +
 	"\vrolled_back\x18\a \x01(\bR\n" +
 	"rolledBack\x12%\n" +
 	"\x06taking\x18- \x01(\v2\r.vouch.CursorR\x06taking\x12\x19\n" +
-	"\badded_ns\x18( \x01(\x10R\aaddedNs\x12\x1b\n" +
-	"\bunlisted\x18\xab\x01 \x01(\bR\bunlisted\x12\x19\n" +
+	"\badded_ns\x18( \x01(\x10R\aaddedNs\x12\x19\n" +
 	"\astopped\x18\xaa\x01 \x01(\x04R\astopped\x12!\n" +
 	"\x05forks\x18Z \x03(\v2\v.vouch.ForkR\x05forks\"^\n" +
 	"\x05Aside\x12\x12\n" +

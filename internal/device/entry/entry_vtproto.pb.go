@@ -132,7 +132,6 @@ func (m *Stored) CloneVT() *Stored {
 	r.Coming = m.Coming
 	r.WasShared = m.WasShared
 	r.Check = m.Check
-	r.Placeholder = m.Placeholder
 	if rhs := m.Attributes; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *model.Attributes }); ok {
 			r.Attributes = vtpb.CloneVT()
@@ -255,7 +254,6 @@ func (m *Draft) CloneVT() *Draft {
 	r.BuiltOn = m.BuiltOn
 	r.Appended = m.Appended
 	r.Closed = m.Closed
-	r.Turn = m.Turn
 	r.Unread = m.Unread
 	r.Sittings = m.Sittings
 	r.Unmarked = m.Unmarked
@@ -324,15 +322,6 @@ func (m *Queued) CloneVT() *Queued {
 		copy(tmpContainer, rhs)
 		r.Blocks = tmpContainer
 	}
-	if rhs := m.Paths; rhs != nil {
-		tmpContainer := make([][]byte, len(rhs))
-		for k, v := range rhs {
-			tmpBytes := make([]byte, len(v))
-			copy(tmpBytes, v)
-			tmpContainer[k] = tmpBytes
-		}
-		r.Paths = tmpContainer
-	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -385,7 +374,6 @@ func (m *Folder) CloneVT() *Folder {
 	r.Rebuilding = m.Rebuilding
 	r.RolledBack = m.RolledBack
 	r.AddedNs = m.AddedNs
-	r.Unlisted = m.Unlisted
 	r.Stopped = m.Stopped
 	if rhs := m.Cursor; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *model.Cursor }); ok {
@@ -643,9 +631,6 @@ func (this *Stored) EqualVT(that *Stored) bool {
 	if this.Check != that.Check {
 		return false
 	}
-	if this.Placeholder != that.Placeholder {
-		return false
-	}
 	if this.NeedsJournal != that.NeedsJournal {
 		return false
 	}
@@ -806,9 +791,6 @@ func (this *Draft) EqualVT(that *Draft) bool {
 	if this.Unmarked != that.Unmarked {
 		return false
 	}
-	if this.Turn != that.Turn {
-		return false
-	}
 	if this.Unread != that.Unread {
 		return false
 	}
@@ -862,15 +844,6 @@ func (this *Queued) EqualVT(that *Queued) bool {
 	}
 	if !this.Resent.EqualVT(that.Resent) {
 		return false
-	}
-	if len(this.Paths) != len(that.Paths) {
-		return false
-	}
-	for i, vx := range this.Paths {
-		vy := that.Paths[i]
-		if string(vx) != string(vy) {
-			return false
-		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -974,9 +947,6 @@ func (this *Folder) EqualVT(that *Folder) bool {
 		}
 	}
 	if this.Stopped != that.Stopped {
-		return false
-	}
-	if this.Unlisted != that.Unlisted {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1542,18 +1512,6 @@ func (m *Stored) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x90
 	}
-	if m.Placeholder {
-		i--
-		if m.Placeholder {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x1
-		i--
-		dAtA[i] = 0xc0
-	}
 	if m.Check != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Check))
 		i--
@@ -1876,13 +1834,6 @@ func (m *Draft) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xe0
 	}
-	if m.Turn != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Turn))
-		i--
-		dAtA[i] = 0x3
-		i--
-		dAtA[i] = 0xd0
-	}
 	if m.Unmarked {
 		i--
 		if m.Unmarked {
@@ -2059,17 +2010,6 @@ func (m *Queued) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
-	}
-	if len(m.Paths) > 0 {
-		for iNdEx := len(m.Paths) - 1; iNdEx >= 0; iNdEx-- {
-			i -= len(m.Paths[iNdEx])
-			copy(dAtA[i:], m.Paths[iNdEx])
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Paths[iNdEx])))
-			i--
-			dAtA[i] = 0xa
-			i--
-			dAtA[i] = 0xe2
-		}
 	}
 	if m.Resent != nil {
 		size, err := m.Resent.MarshalToSizedBufferVT(dAtA[:i])
@@ -2267,18 +2207,6 @@ func (m *Folder) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
-	}
-	if m.Unlisted {
-		i--
-		if m.Unlisted {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0xa
-		i--
-		dAtA[i] = 0xd8
 	}
 	if m.Stopped != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Stopped))
@@ -2690,9 +2618,6 @@ func (m *Stored) SizeVT() (n int) {
 	if m.Check != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Check))
 	}
-	if m.Placeholder {
-		n += 3
-	}
 	if m.NeedsJournal {
 		n += 3
 	}
@@ -2849,9 +2774,6 @@ func (m *Draft) SizeVT() (n int) {
 	if m.Unmarked {
 		n += 3
 	}
-	if m.Turn != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.Turn))
-	}
 	if m.Unread {
 		n += 3
 	}
@@ -2905,12 +2827,6 @@ func (m *Queued) SizeVT() (n int) {
 	if m.Resent != nil {
 		l = m.Resent.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
-	if len(m.Paths) > 0 {
-		for _, b := range m.Paths {
-			l = len(b)
-			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
-		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3005,9 +2921,6 @@ func (m *Folder) SizeVT() (n int) {
 	}
 	if m.Stopped != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Stopped))
-	}
-	if m.Unlisted {
-		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4179,26 +4092,6 @@ func (m *Stored) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-		case 24:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Placeholder", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.Placeholder = bool(v != 0)
 		case 50:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field NeedsJournal", wireType)
@@ -5161,25 +5054,6 @@ func (m *Draft) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Unmarked = bool(v != 0)
-		case 58:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Turn", wireType)
-			}
-			m.Turn = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.Turn |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		case 60:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Unread", wireType)
@@ -5515,38 +5389,6 @@ func (m *Queued) UnmarshalVT(dAtA []byte) error {
 			if err := m.Resent.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
-			iNdEx = postIndex
-		case 172:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Paths", wireType)
-			}
-			var byteLen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				byteLen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if byteLen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + byteLen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.Paths = append(m.Paths, make([]byte, postIndex-iNdEx))
-			copy(m.Paths[len(m.Paths)-1], dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
@@ -6038,26 +5880,6 @@ func (m *Folder) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-		case 171:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Unlisted", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.Unlisted = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -9,7 +9,7 @@ import (
 
 // SumOf identifies content to package seen.
 func SumOf(content *wire.Content) seen.Sum {
-	return seen.Sum(xxh3.HashSeed(content.Unfolded().GetHashes(), content.GetSize()) | 1)
+	return seen.Sum(xxh3.HashSeed(content.GetHashes(), content.GetSize()) | 1)
 }
 
 // VersionOf says whose content a save, which may be nil, holds or is built on.

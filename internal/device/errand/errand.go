@@ -28,7 +28,7 @@ type Errand struct {
 	Then      func() // Runs, with the core locked, once it is safely there.
 	// UnlessSent asks the servers for a save that they may have after all. Then nothing is kept.
 	UnlessSent *wire.HistoryRequest
-	SentAs     *wire.Revision
+	WasSent    bool
 }
 
 // List is the errands that are not done yet.
@@ -132,16 +132,14 @@ func (l *List) Run() (failure error) {
 
 func (l *List) run(job *Errand) (err error) {
 	if job.UnlessSent != nil {
-		if reply, err := l.History(l.Core.Context(), job.UnlessSent); err != nil && rpc.CodeOf(err) != rpc.NotFound {
+		if _, err := l.History(l.Core.Context(), job.UnlessSent); err != nil && rpc.CodeOf(err) != rpc.NotFound {
 			return err
-		} else if len(reply.GetRevisions()) > 0 {
-			job.SentAs = reply.Revisions[0]
-		} else {
+		} else if job.WasSent = err == nil; !job.WasSent {
 			job.UnlessSent = nil
 		}
 	}
 	switch {
-	case job.SentAs != nil:
+	case job.WasSent:
 	case job.Draft != nil:
 		job.Draft.Rename(content.Name{File: job.Draft.File(), Path: job.Path})
 		_, err = job.Draft.SetAside(job.Reason)

@@ -21,19 +21,9 @@ func IsAwaited(ctx context.Context) bool {
 	}
 }
 
-type firstKey struct{}
-
-// At says which of its file's blocks is fetched under the returned context. The first goes ahead of other files' later ones.
-func At(ctx context.Context, index int) context.Context {
-	return context.WithValue(ctx, firstKey{}, index == 0)
-}
-
-// IsFirst reports the context of a block without which its file cannot be opened.
-func IsFirst(ctx context.Context) bool { return ctx.Value(firstKey{}) == true }
-
 type patientKey struct{}
 
-// Patient has fetches wait out an outage. It is for reads of a file that was opened ahead of its download:
+// Patient has fetches wait out a short outage. It is for reads of a file that was opened ahead of its download:
 // their program has no other revision to go back to.
 func Patient(ctx context.Context) context.Context { return context.WithValue(ctx, patientKey{}, true) }
 

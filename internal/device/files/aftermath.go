@@ -4,7 +4,6 @@ import (
 	"cmp"
 
 	"vouch/internal/device/aftermath"
-	"vouch/internal/device/ahead"
 	"vouch/internal/device/content"
 	"vouch/internal/device/entry"
 	"vouch/internal/device/finished"
@@ -19,9 +18,8 @@ type forAftermath struct{ forSpace }
 
 func (c *Core) newAftermath() *aftermath.Watch {
 	return aftermath.New(c.ctx, aftermath.Config{
-		Core: forAftermath{forSpace{view{c}}}, Index: c.index, Table: uncheckedTable, Stopwatch: c.cfg.Stopwatch,
+		Core: forAftermath{forSpace{view{c}}}, Index: c.index, Table: tree.Table(uncheckedTable), Stopwatch: c.cfg.Stopwatch,
 		History: c.cfg.Remote.History, Block: c.supply.Search.Block, Spawn: c.spawn, Review: c.review,
-		LookAt: func(watches []Watch) { c.intent.Looks.Take(ahead.Plan{Watches: watches, Rests: true}, c.unlocked) },
 	})
 }
 

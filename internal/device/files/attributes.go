@@ -1,21 +1,24 @@
 package files
 
 import (
+	"bytes"
 	"context"
 	"os"
 	"slices"
+	"strings"
 	"syscall"
 	"time"
 
 	"vouch/internal/device/content"
 	"vouch/internal/device/entry"
+	"vouch/internal/device/report"
 	"vouch/internal/disk"
 	"vouch/internal/wire"
 )
 
 // GetAttr describes a node.
 func (c *Core) GetAttr(number Node) (Attr, error) {
-	c.mu.LockEagerly()
+	c.mu.Lock()
 	defer c.unlock()
 	if number == Root {
 		return c.rootAttr(), nil
@@ -25,8 +28,8 @@ func (c *Core) GetAttr(number Node) (Attr, error) {
 		return Attr{}, err
 	}
 	attr := c.attrOf(n)
-	if n.work == nil {
-		c.showing.NoteLook(c.entryOf(n).view())
+	if e := c.entryOf(n); n.work == nil && c.awaitsLook(e) {
+		c.makeDurable(maxDurableWait, &c.overdue.ofFiles, e)
 	}
 	return attr, nil
 }
@@ -52,14 +55,14 @@ func (c *Core) SetAttr(ctx context.Context, p Process, number Node, change Chang
 			return Attr{}, err
 		}
 	} else if change.Size == nil {
-		c.lockedEagerly(func() { c.stampNode(c.byNumber[number]) })
+		c.locked(func() { c.stampNode(c.byNumber[number]) })
 	}
 	return c.GetAttr(number)
 }
 
 // MayBeMapped reports whether the kernel may hold pages of a node that a program has changed.
 func (c *Core) MayBeMapped(number Node) bool {
-	c.mu.LockEagerly()
+	c.mu.Lock()
 	defer c.mu.Unlock()
 	n := c.byNumber[number]
 	return n != nil && slices.ContainsFunc(n.handles, func(h *handle) bool { return h.Access() == os.O_RDWR })
@@ -67,7 +70,7 @@ func (c *Core) MayBeMapped(number Node) bool {
 
 // changeAttributes edits a draft's attributes if there is one: they belong to that save.
 func (c *Core) changeAttributes(number Node, setsTime bool, change func(*wire.Attributes) error) error {
-	c.mu.LockEagerly()
+	c.mu.Lock()
 	defer c.unlock()
 	n, err := c.node(number)
 	switch {
@@ -123,13 +126,86 @@ func (c *Core) xattrs(number Node) ([]*wire.Xattr, error) {
 	if number == Root {
 		return nil, nil
 	}
-	c.mu.LockEagerly()
+	c.mu.Lock()
 	defer c.unlock()
 	n, err := c.node(number)
 	if err != nil {
 		return nil, err
 	}
 	return c.attributesOf(n).GetXattrs(), nil
+}
+
+func findXattr(xattrs []*wire.Xattr, name string) (int, bool) {
+	return slices.BinarySearchFunc(xattrs, []byte(name), func(x *wire.Xattr, name []byte) int { return bytes.Compare(x.Name, name) })
+}
+
+// GetXattr returns an extended attribute. The caller must not change it.
+func (c *Core) GetXattr(number Node, name string) ([]byte, error) {
+	// Told this, ls stops asking each file for its ACL and its security label.
+	if !strings.HasPrefix(name, "user.") {
+		return nil, syscall.ENOTSUP
+	} else if name == report.StateAttribute {
+		return c.stateAttribute(number)
+	}
+	xattrs, err := c.xattrs(number)
+	if err != nil {
+		return nil, err
+	}
+	if i, found := findXattr(xattrs, name); found {
+		return xattrs[i].Value, nil
+	}
+	return nil, syscall.ENODATA
+}
+
+// ListXattr names a node's extended attributes.
+func (c *Core) ListXattr(number Node) ([]string, error) {
+	xattrs, err := c.xattrs(number)
+	names := make([]string, len(xattrs))
+	for i, xattr := range xattrs {
+		names[i] = string(xattr.Name)
+	}
+	return names, err
+}
+
+// SetXattr sets an extended attribute. Only user.* ones are supported.
+func (c *Core) SetXattr(number Node, name string, value []byte, mode XattrMode) error {
+	if !strings.HasPrefix(name, "user.") || strings.ContainsRune(name, 0) {
+		return syscall.EOPNOTSUPP
+	} else if name == report.StateAttribute {
+		return syscall.EPERM
+	}
+	return c.changeAttributes(number, false, func(attributes *wire.Attributes) error {
+		xattr := &wire.Xattr{Name: []byte(name), Value: bytes.Clone(value)}
+		switch i, found := findXattr(attributes.Xattrs, name); {
+		case found && mode == XattrCreate:
+			return syscall.EEXIST
+		case !found && mode == XattrReplace:
+			return syscall.ENODATA
+		case found:
+			attributes.Xattrs[i] = xattr
+		default:
+			attributes.Xattrs = slices.Insert(attributes.Xattrs, i, xattr)
+		}
+		if attributes.XattrBytes() > wire.MaxXattrBytes {
+			return syscall.ENOSPC
+		}
+		return nil
+	})
+}
+
+// RemoveXattr removes an extended attribute.
+func (c *Core) RemoveXattr(number Node, name string) error {
+	if !strings.HasPrefix(name, "user.") {
+		return syscall.EOPNOTSUPP
+	}
+	return c.changeAttributes(number, false, func(attributes *wire.Attributes) error {
+		i, found := findXattr(attributes.Xattrs, name)
+		if !found {
+			return syscall.ENODATA
+		}
+		attributes.Xattrs = slices.Delete(attributes.Xattrs, i, i+1)
+		return nil
+	})
 }
 
 // Space returns the room on the device's disk.

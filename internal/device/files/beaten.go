@@ -10,7 +10,6 @@ import (
 	"vouch/internal/device/entry"
 	"vouch/internal/device/order"
 	"vouch/internal/device/race"
-	"vouch/internal/device/tree"
 	"vouch/internal/wire"
 )
 
@@ -22,9 +21,6 @@ func (c *Core) noteRival(e *file, revision *wire.Revision) {
 		c.keepFirstSaveApart(e.key)
 		c.keepNewFilesApart(e)
 	}
-	if revision.Deleted && c.requests(e).LeaveDeleted() {
-		c.noteHider(e)
-	}
 	if revision.Kind != wire.Kind_FILE || revision.Deleted {
 		return
 	}
@@ -34,12 +30,8 @@ func (c *Core) noteRival(e *file, revision *wire.Revision) {
 		c.noteDefeat(other)
 	}
 	switch {
-	case !c.hasOwnChanges(e) || e.Agreed == nil && e.Place != nil:
+	case !e.Alive() || !c.hasOwnChanges(e) || e.Agreed == nil && e.Place != nil:
 	case ops.Has(revision.Id):
-	case !e.Alive(): // An entry that was deleted on both sides has forgotten its last revision.
-		if (e.Remote != nil || e.Place == nil) && !isBase && race.Revives(revision, c.cfg.Device) {
-			c.setDefeat(e.key, ops.Beaten(revision.Parent, e.Agreed.GetParent()))
-		}
 	case !entry.SameContent(e.Remote.Content, revision.Content), e.Place == nil && revision.Device != c.cfg.Device && !e.Remote.Place.EqualVT(revision.Place):
 		c.setDefeat(e.key, ops.Beaten(e.Remote.Id, e.Agreed.GetParent()))
 	}
@@ -64,22 +56,22 @@ func (c *Core) noteDefeat(e *file) { c.setDefeat(e.key, c.defeats[e.key]) }
 // setDefeat stores it, since the revision that showed the loss does not arrive again after a restart.
 func (c *Core) setDefeat(k key, lost race.Loss) {
 	if len(c.defeats) == 0 {
-		c.attend.Raise()
+		c.attend.raise()
 	}
 	parents, _ := json.Marshal(lost) // It cannot fail.
-	c.index.Put(defeatTable.In(k.folder.shared(), k.id), parents)
+	c.index.Put(defeatTable.in(k.folder, k.id), parents)
 	c.defeats[k] = lost
 }
 
 func (c *Core) endDefeat(k key) {
-	c.index.Delete(defeatTable.In(k.folder.shared(), k.id))
+	c.index.Delete(defeatTable.in(k.folder, k.id))
 	delete(c.defeats, k)
 }
 
 func (c *Core) recallDefeats(f *folder) {
-	for id, parents := range c.index.From(defeatTable.In(f.shared()), defeatTable.In(f.shared())) {
+	for id, parents := range c.index.From(defeatTable.in(f), defeatTable.in(f)) {
 		if lost := new(race.Loss); json.Unmarshal(parents, lost) == nil {
-			c.defeats[key{f, tree.LastPart(id)}] = *lost
+			c.defeats[key{f, lastPart(id)}] = *lost
 		}
 	}
 }
@@ -92,7 +84,7 @@ func (c *Core) noteHider(e *file) {
 	if _, known := c.defeats[e.key]; !known {
 		c.defeats[e.key] = nil
 		c.revisit(e)
-		c.attend.Raise()
+		c.attend.raise()
 	}
 }
 
@@ -126,7 +118,7 @@ func (c *Core) reviewDefeats() {
 // mayGiveWay is false while more of the log, or an answer that is on its way, is about to tell how the race has ended.
 func (c *Core) mayGiveWay(e *file) bool {
 	f, ops := e.folder, c.queued[e.key]
-	return len(ops) > 0 && f.Writer && !f.queue.Held && !f.queue.Behind && f.Cursor != nil && !f.Rebuilding && !c.isOffline(f) &&
+	return len(ops) > 0 && f.queue.MaySend() && !f.queue.Behind && f.Cursor != nil && !f.Rebuilding && !c.isOffline(f) &&
 		e.Landed == 0 && !slices.ContainsFunc(ops, (*op).hasLanded)
 }
 
@@ -135,9 +127,6 @@ func (c *Core) giveWay(e *file) bool {
 	lost, isBeaten := c.defeats[e.key]
 	if !isBeaten || !c.mayGiveWay(e) {
 		return false
-	} else if !e.Alive() && e.Place != nil && c.requests(e).LeaveDeleted() {
-		c.reassign(c.queued[e.key], key{e.folder, c.newID()})
-		return true
 	} else if gave := e.Place != nil && c.giveUpName(e); gave || !e.Alive() {
 		return gave
 	}
@@ -249,11 +238,11 @@ func (c *Core) copyEndingIn(original *file, parent []byte) *file {
 		return nil // That spares a search for each of many lost saves.
 	}
 	f := original.folder
-	ids := c.lastParts(conflictTable.In(f.shared()))
+	ids := c.lastParts(conflictTable.in(f))
 	if i := slices.IndexFunc(f.queue.Ops, func(o *op) bool { return bytes.Equal(o.Op.Id, parent) }); i >= 0 {
 		ids = []uint64{f.queue.Ops[i].Entry}
 	}
-	for _, id := range slices.AppendSeq(ids, maps.Values(c.backlog.Claims())) { // The servers' may be waiting for it.
+	for _, id := range slices.AppendSeq(ids, maps.Values(c.claims)) { // The servers' may be waiting for it.
 		if e := c.get(key{f, id}); e != original && e.exists() && bytes.Equal(e.Agreed.GetParent(), parent) ||
 			e != nil && e.Alive() && e.Place == nil && !c.hasOwnChanges(e) && bytes.Equal(e.Remote.Id, parent) {
 			return e
@@ -313,7 +302,7 @@ func (c *Core) keepNewFilesApart(directory *file) {
 
 // giveUpName moves an entry aside for another that the servers have under its name. It reports whether it did.
 func (c *Core) giveUpName(e *file) bool {
-	winner, ops := c.get(key{e.folder, c.backlog.Claimant(e.folder.shared(), e.Place)}), c.requests(e)
+	winner, ops := c.get(key{e.folder, c.claims[spotOf(e.folder, e.Place)]}), c.requests(e)
 	if winner == nil || winner == e || !winner.Alive() || winner.Vacated() || c.requests(winner).LeaveName() || winner.Remote.Device == c.cfg.Device ||
 		e.Draft != nil || e.Unsent != nil || e.Vacated() || c.intent.IsFinishing(e.shared()) || c.inUse(e) || !ops.LoseName(!e.Alive(), winner.Remote) {
 		return false

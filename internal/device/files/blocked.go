@@ -3,7 +3,6 @@ package files
 import (
 	"vouch/internal/device/entry"
 	"vouch/internal/device/sharing"
-	"vouch/internal/device/tree"
 	"vouch/internal/wire"
 )
 
@@ -23,7 +22,7 @@ func (c *Core) hasWay(e *file, place *wire.Place) bool {
 	if e.isDir() && c.within(parent, e) {
 		for between := parent; between != e; between = c.parent(between) {
 			if between.Remote.GetPlace().EqualVT(between.Place) { // It is not about to leave, so no circle passes through it.
-				c.backlog.WakeOnChange(e.shared(), between.shared())
+				c.wakeOnChange(e, between.key)
 			} else {
 				c.block(e, between.id, false)
 			}
@@ -75,24 +74,51 @@ func (c *Core) displace(e *file) {
 	}
 }
 
+// block has an entry wait for another to change. If they wait in a circle, as
+// after a swap, one of them steps aside.
 func (c *Core) block(e *file, blocker uint64, byName bool) {
-	if inTheWay := c.backlog.Block(e.shared(), blocker, byName); inTheWay != 0 {
-		if occupant := c.get(key{e.folder, inTheWay}); occupant.exists() {
-			c.displace(occupant)
+	behind := c.incoming[e.key]
+	behind.blocker, behind.byName = blocker, byName
+	c.incoming[e.key] = behind
+	c.wakeOnChange(e, key{e.folder, blocker})
+	if len(c.blocked[e.key]) == 0 {
+		return // No circle, and a long chain is spared a search for each of its files.
+	}
+
+	var inTheWay uint64
+	for range len(c.incoming) {
+		if behind.byName {
+			inTheWay = behind.blocker
 		}
-		c.again = append(c.again, e)
+		if behind.blocker == e.id && inTheWay != 0 {
+			if occupant := c.get(key{e.folder, inTheWay}); occupant.exists() {
+				c.displace(occupant)
+			}
+			c.again = append(c.again, e)
+			return
+		}
+		if behind.blocker == 0 || behind.blocker == e.id {
+			return
+		}
+		behind = c.incoming[key{e.folder, behind.blocker}]
 	}
 }
 
-// Lag is how far behind the device is.
-func (c *Core) Lag() (lag *wire.Lag) {
-	c.locked(func() { lag = c.backlog.Lag() })
-	return lag
+func (c *Core) wakeOnChange(e *file, of key) {
+	if c.blocked[of] == nil {
+		c.blocked[of] = map[uint64]struct{}{}
+	}
+	c.blocked[of][e.id] = struct{}{}
 }
 
-func (v view) WaitsForPerson(f *tree.Folder) bool { return ownFolder(f).waitsForPerson() }
-
-func (v view) IsSettling(k tree.Key) bool {
-	_, settling := v.c.due[ownKey(k)]
-	return settling
+func (c *Core) wakeBlocked(k key) {
+	if waiting := c.blocked[k]; waiting != nil {
+		delete(c.blocked, k)
+		for id := range waiting {
+			if behind, ok := c.incoming[key{k.folder, id}]; ok {
+				c.incoming[key{k.folder, id}] = arrival{seq: behind.seq, since: behind.since}
+			}
+			c.revisit(c.get(key{k.folder, id}))
+		}
+	}
 }

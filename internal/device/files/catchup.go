@@ -2,76 +2,124 @@ package files
 
 import (
 	"context"
-	"slices"
 	"time"
 
-	"vouch/internal/clock"
-	"vouch/internal/device/catchup"
-	"vouch/internal/device/tree"
+	"vouch/internal/device/content"
+	"vouch/internal/device/ignore"
+	"vouch/internal/wire"
 )
 
-// forCatchUp is the core as a catchup.Core.
-type forCatchUp struct{ view }
+// A colleague may add a rule while this device is away. So after a start, a pause or an
+// outage, a new file leaves only once its folder's log has been read, and the rules in it.
 
-func (c *Core) newWaiter() *catchup.Waiter {
-	return catchup.New(catchup.Config{
-		Core: forCatchUp{view{c}}, Remote: c.cfg.Remote, Backlog: c.backlog, Transfers: c.transfers, Health: c.health, Errands: c.errands, Rebuilder: c.rebuilder,
-		Rounds: c.rounds, Mirror: c.mirror, Rules: c.rules, Supply: c.supply, Space: c.space, Locks: c.locks, Stopped: c.Commands, OwnSaves: &c.ownSaves, Device: c.cfg.Device,
+// No device is kept from sending for good: it gives up a catch-up that stands still, or is very long.
+const (
+	catchUpPatience = 30 * time.Second
+	longestCatchUp  = 10 * time.Minute
+)
+
+// fallBehind runs as the device goes offline. The syncer asks for no commit until it is back.
+func (c *Core) fallBehind() {
+	for _, f := range c.all {
+		if f.wasAway = true; f.stopCatchUp != nil {
+			f.stopCatchUp()
+			f.queue.Behind, f.stopCatchUp = false, nil
+		}
+	}
+}
+
+// awaitsCatchUp reports whether a file's bytes must stay here for now.
+func (c *Core) awaitsCatchUp(k key) bool {
+	if !k.folder.wasAway {
+		return false
+	}
+	c.beginCatchUp(k.folder)
+	if ops := c.queued[k]; len(ops) > 0 {
+		return ops[0].Op.Verb == wire.Op_CREATE
+	}
+	return c.get(k).Agreed == nil
+}
+
+// catchUpToSend leaves the folders that have nothing to send, so that a returning crowd asks the servers little.
+func (c *Core) catchUpToSend() {
+	for _, f := range c.all {
+		if f.wasAway && len(f.queue.Ops) > 0 {
+			c.beginCatchUp(f)
+		}
+	}
+}
+
+func (c *Core) beginCatchUp(f *folder) {
+	if f.queue.Behind || !c.connected.Load() {
+		return
+	}
+	ctx, stop := context.WithCancel(c.ctx)
+	f.queue.Behind, f.stopCatchUp = true, stop
+	c.spawn(func() {
+		defer stop()
+		c.hearRules(ctx, f)
+		c.locked(func() {
+			if ctx.Err() == nil {
+				f.wasAway, f.queue.Behind, f.stopCatchUp = false, false, nil
+				c.outbox.Sendable.Raise()
+				c.outbox.Uploadable.Raise()
+			}
+		})
 	})
 }
 
-func (v view) HasOps(f *tree.Folder) bool               { return len(ownFolder(f).queue.Ops) > 0 }
-func (v view) CountOps(f *tree.Folder, upTo uint64) int { return ownFolder(f).opsUpTo(upTo) }
-func (v forCatchUp) IsResending(f *tree.Folder) bool    { return ownFolder(f).isResending() }
-func (v forCatchUp) SetBehind(f *tree.Folder, is bool)  { ownFolder(f).queue.Behind = is }
-
-func (v view) WantSending() {
-	v.c.outbox.Sendable.Raise()
-	v.c.outbox.Uploadable.Raise()
+// hearRules returns once the rules that the servers have now are in force, or it has given up.
+func (c *Core) hearRules(ctx context.Context, f *folder) {
+	ctx, cancel := context.WithTimeout(ctx, longestCatchUp)
+	defer cancel()
+	patiently := func(step func(context.Context) error) error {
+		ctx, cancel := context.WithTimeout(ctx, catchUpPatience)
+		defer cancel()
+		return step(ctx)
+	}
+	var heads map[*folder]uint64
+	err := patiently(func(ctx context.Context) (err error) {
+		heads, err = c.heads(ctx, scope{covers: func(other *folder) bool { return other == f }})
+		return err
+	})
+	var seq uint64
+	var paged time.Time
+	for done := false; err == nil && !done; {
+		err = patiently(func(ctx context.Context) error {
+			return c.until(ctx, func() bool {
+				// A rebuild waits for the queue, and takes nothing back from it.
+				done = f.Rebuilding || hasLearned(heads) && !c.rules.AreOnTheirWay(f.shared())
+				learned := min(f.Cursor.GetSeq(), heads[f])
+				moved := learned != seq || !c.rebuilder.LastProgress().Equal(paged)
+				seq, paged = learned, c.rebuilder.LastProgress()
+				return done || moved
+			})
+		})
+	}
+	if err == nil {
+		c.heedUnshownRules(ctx, f)
+	}
 }
 
-func (v forCatchUp) AwaitOps(ctx context.Context) error {
-	c := v.c
-	if err := c.AwaitWriters(ctx); err != nil {
-		return err
-	}
-	c.space.Refill()
-	var sealing []*work
+// heedUnshownRules applies to the queue those rules that can arrive only after it, since it changes their file or their directory.
+func (c *Core) heedUnshownRules(ctx context.Context, f *folder) {
+	ctx, cancel := context.WithTimeout(ctx, catchUpPatience)
+	defer cancel()
+	var unshown []*wire.Revision
 	c.locked(func() {
-		for n := range c.working {
-			if n.work.Ending {
-				sealing = append(sealing, n.work)
+		for k := range c.incoming {
+			if k.folder != f {
+				continue
+			}
+			if r := c.peek(k).GetRemote(); isRulesFile(r.GetPlace()) && r.Content.GetSize() > 0 && r.Content.Size <= ignore.MaxBytes && r.Device != c.cfg.Device {
+				unshown = append(unshown, r)
 			}
 		}
-		c.transfers.DoubtRoom()
-		c.retryDeferred()
-		c.retryNow = true
-		c.attend.Raise()
 	})
-	mayDelete := func(f *tree.Folder) bool { return c.moves().AreUnderWay(f) || c.owed().AreComing(f) }
-	if err := c.until(ctx, func() bool {
-		return !slices.ContainsFunc(sealing, func(w *work) bool { return w.Ending }) &&
-			c.reviews == 0 && c.showing.Welcomed && !c.rules.IsAwaited() && !slices.ContainsFunc(c.views, mayDelete)
-	}); err != nil {
-		return err
-	}
-	if err := c.awaitSettling(ctx); err != nil {
-		return err
-	}
-	return c.awaitCopies(ctx)
-}
-
-// awaitSettling lets what is settling take its time, since it may be the first step of somebody's save.
-func (c *Core) awaitSettling(ctx context.Context) error {
-	for began := c.cfg.Stopwatch(); ; {
-		var settled time.Time
-		var mayGoOn bool
-		c.locked(func() { settled, mayGoOn = c.due.Last(began) })
-		if left := settled.Sub(c.cfg.Stopwatch()); left > 0 && !clock.Sleep(ctx, left) {
-			return ctx.Err()
-		}
-		if c.publishDue(false); !mayGoOn || c.cfg.Stopwatch().Before(settled) {
-			return nil
+	for _, r := range unshown {
+		text, err := c.supply.Fetch(ctx, content.Name{Folder: f.Id, File: r.File}, r.Content.BlockHash(0), int(r.Content.Size))
+		if err == nil {
+			c.locked(func() { c.rules.Heed(f.shared().Key(r.Place.Directory), text) })
 		}
 	}
 }

@@ -62,14 +62,13 @@ func (c *Core) Sync(number Handle) error {
 // Flush is each close of a descriptor. It waits for the disk only after a Sync,
 // to mark the draft as a finished save.
 func (c *Core) Flush(number Handle, closer Closer) error {
-	c.mu.LockEagerly()
+	c.mu.Lock()
 	h := c.handles[number]
 	if h != nil {
-		c.intent.BeforeFlush(closer.Process, &h.Handle)
 		c.intent.Flush(&h.Handle, closer)
 	}
 	if h == nil || h.node.work == nil || h.Use == nil {
-		c.unlock()
+		c.mu.Unlock()
 		return nil
 	}
 	n := h.node
@@ -104,7 +103,7 @@ func (c *Core) Flush(number Handle, closer Closer) error {
 
 // MayEndSave reports whether a program may have let go of a handle whose release would end a save.
 func (c *Core) MayEndSave(number Handle) bool {
-	c.mu.LockEagerly()
+	c.mu.Lock()
 	defer c.mu.Unlock()
 	h := c.handles[number]
 	return h != nil && h.Flushed && h.node.work != nil && (h.Wrote || h.Writable())
@@ -113,7 +112,7 @@ func (c *Core) MayEndSave(number Handle) bool {
 // Release is the end of a handle, and seals the save that it finishes. It waits
 // for neither the disk nor the network. If it must wait for a program's fate, it does so in the background.
 func (c *Core) Release(number Handle) {
-	c.mu.LockEagerly()
+	c.mu.Lock()
 	h := c.handles[number]
 	if h == nil {
 		c.mu.Unlock()
@@ -122,7 +121,7 @@ func (c *Core) Release(number Handle) {
 	h.Use.KeepMark()
 	delete(c.unreleased, h)
 	c.surveyAhead(h)
-	verdict := c.intent.Release(&h.Handle, 0, c.intent.BeforeRelease(&h.Handle, 0))
+	verdict := c.intent.Release(&h.Handle, 0)
 	if verdict.Outcome == finished.Undecided {
 		c.postponeRelease(number, h)
 		c.unlock()
@@ -155,7 +154,7 @@ func (c *Core) noteRelease(h *handle, verdict finished.Verdict) bool {
 		return false
 	}
 	c.intent.Weigh(&h.Handle, verdict)
-	if w.Turn = h.turn; w.Recovery == entry.Recovery_JOURNALED && !n.openForWriting() {
+	if w.turn = h.turn; w.Recovery == entry.Recovery_JOURNALED && !n.openForWriting() {
 		w.NoteLeft(c.journalOf(n, database.Directory.Journal))
 		c.saveWork(n)
 	}

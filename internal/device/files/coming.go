@@ -2,14 +2,16 @@ package files
 
 import (
 	"bytes"
+	"maps"
 	"slices"
 	"syscall"
+	"time"
 
 	"vouch/internal/device/content"
 	"vouch/internal/device/entry"
+	"vouch/internal/device/fetch"
 	"vouch/internal/device/order"
 	"vouch/internal/device/plan"
-	"vouch/internal/device/tree"
 	"vouch/internal/wire"
 )
 
@@ -19,6 +21,29 @@ func isComing(e *file) bool { return e.exists() && e.Saved.GetComing() }
 
 // Connected reports what SetConnected was last told.
 func (c *Core) Connected() bool { return c.connected.Load() }
+
+// isOffline reports whether a folder can take in no bytes for now. A rebuild takes every file to be on demand.
+func (c *Core) isOffline(f *folder) bool {
+	return !f.Rebuilding && (!c.connected.Load() || !f.Member || !c.takesArrivals(f))
+}
+
+// isOutOfOrder reports whether a folder, which may be nil, could show a change without an earlier one.
+func (c *Core) isOutOfOrder(f *folder) bool {
+	return c.refollowings > 0 || c.snapshots[f] > 0 && c.connected.Load() && time.Since(c.rebuilder.LastProgress()) < rebuildPatience
+}
+
+// followAgain returns the job, to be run unlocked, of taking up all that is behind. Lookups wait until it is done.
+func (c *Core) followAgain() (job func()) {
+	keys := slices.Collect(maps.Keys(c.incoming))
+	c.refollowings++
+	return func() {
+		inChunks(c, keys, func(k key) { c.revisit(c.get(k)) })
+		c.locked(func() {
+			c.refollowings--
+			c.announceChange()
+		})
+	}
+}
 
 // besideCopy is the parent of a file that has gone back to a save whose conflict copy shows too. The servers never had it:
 // by following that save, or an edit that continues it, what is done to one name would befall the other.
@@ -60,19 +85,21 @@ func (c *Core) endOfCopy(e *file) []byte {
 	return end
 }
 
-// parentForWriters returns what those who have a file open for writing would save it on top of. An open may still be on its way.
+// parentForWriters returns what those who have a file open for writing would save it on top of.
 func (c *Core) parentForWriters(e *file) []byte {
 	n, parent := c.byEntry[e.key], e.Agreed.GetParent()
 	if n == nil || !e.isBesideCopy() {
 		return parent
 	}
-	isUnread := func(h *handle) bool {
-		return h.Writable() && c.intent.ParentInCopy(c.intent.Program(h.Opener), e.view()) == nil
+	for _, h := range n.handles {
+		if !h.Writable() {
+			continue
+		}
+		if parent = c.intent.ParentInCopy(c.intent.Program(h.Opener), e.view()); parent == nil {
+			return besideCopy
+		}
 	}
-	if end := c.endOfCopy(e); end != nil && !slices.ContainsFunc(n.handles, isUnread) {
-		return end
-	}
-	return besideCopy
+	return parent
 }
 
 // goBack shows an entry's last whole revision again, if it has one.
@@ -113,7 +140,7 @@ func (c *Core) copyShowing(e *file) *file {
 	if !e.Alive() || e.Saved == nil || entry.SameContent(e.Saved.Content, e.Remote.Content) {
 		return nil
 	}
-	for _, id := range c.lastParts(conflictTable.In(e.folder.shared())) {
+	for _, id := range c.lastParts(conflictTable.in(e.folder)) {
 		if copied := c.get(key{e.folder, id}); copied.exists() && copied.ConflictOf == e.id && copied.Agreed != nil &&
 			(entry.SameContent(copied.Saved.GetContent(), e.Saved.Content) || copied.Alive() && !c.hasOwnChanges(copied) && entry.SameContent(copied.Remote.Content, e.Saved.Content)) {
 			return copied
@@ -122,13 +149,20 @@ func (c *Core) copyShowing(e *file) *file {
 	return nil
 }
 
+// leaveOnDemand gives up the download of what an entry shows.
+func (c *Core) leaveOnDemand(e *file) {
+	c.retireBytes(e)
+	e.Saved.Coming = false
+	c.save(e)
+}
+
 // openShown is openBytes for a program's open. The core is unlocked meanwhile if the bytes are still coming.
 func (c *Core) openShown(n *node) error {
 	if err := c.openBytes(n); err != nil || n.work != nil || n.version == nil || !c.savedOf(n).GetComing() {
 		return err
 	}
 	if c.savedOf(n).Content.GetSize() <= wire.BlockSize {
-		c.transfers.Hurry(func() tree.File { return c.entryOf(n).view() })
+		c.awaitDownload(n)
 	}
 	shown := c.savedOf(n)
 	if e := c.entryShowing(n); shown.GetComing() && e != nil && order.MayGoBack(e.Entry) {
@@ -156,6 +190,28 @@ func (c *Core) entryShowing(n *node) *file {
 	return c.entryOf(n)
 }
 
+// awaitDownload has a small file fetched ahead of any backlog, and returns once that has ended either way.
+func (c *Core) awaitDownload(n *node) {
+	for hurried := false; c.ctx.Err() == nil && c.connected.Load() && isComing(c.entryOf(n)); {
+		k := c.entryOf(n).key
+		t, wanted := c.wanted[k]
+		if !wanted || c.stalled[k] != nil {
+			return
+		}
+		if t == nil && !hurried {
+			hurried = true
+			c.spawn(func() { c.download(fetch.Awaited(c.ctx), k, nil) })
+		}
+		changed := c.nextChange()
+		c.unlock()
+		select {
+		case <-changed:
+		case <-c.ctx.Done():
+		}
+		c.mu.Lock()
+	}
+}
+
 // fetchFirstBlock keeps an open that can read nothing, or cannot be recorded, from costing the file its last whole revision.
 func (c *Core) fetchFirstBlock(n *node) error {
 	if n.version == nil {
@@ -166,8 +222,9 @@ func (c *Core) fetchFirstBlock(n *node) error {
 	_, err := version.ReadAt(c.ctx, make([]byte, 1), 0)
 	version.Close()
 	c.mu.Lock()
-	if e := c.entryOf(n); err == nil || e != nil && !order.MayGoBack(e.Entry) { // It has come, or been opened, meanwhile.
-		err = c.showing.Record()
+	if err == nil && !c.distrusted && !c.index.Flush() {
+		err = errUnrecorded
+		c.setHalted(true)
 	}
 	if err != nil {
 		c.revisit(c.entryOf(n))
@@ -178,30 +235,12 @@ func (c *Core) fetchFirstBlock(n *node) error {
 	return content.AsErrno(err)
 }
 
-// SetConnected retries, at once, whatever failed while offline. It returns once
-// each file that lacks bytes shows what package order says that it should.
-func (c *Core) SetConnected(connected bool) {
-	if connected {
-		defer c.expectBacklog()()
-	}
-	var followAgain func()
-	c.locked(func() {
-		c.connected.Store(connected)
-		if followAgain = c.showing.FollowAgain(); connected {
-			c.transfers.Resume()
-			c.retryNow = true
-			c.space.Rebalance()
-			c.attend.Raise()
-			c.catchUp.BeforeSending()
-		} else {
-			c.catchUp.FallBehind()
+// openStreamed lends a download what reads have fetched ahead of it.
+func (c *Core) openStreamed(e *file) []*content.Version {
+	if c.space.MayHaveParts(e.shared()) && c.store.BytesOnDisk(e.Saved.Body) > 0 {
+		if version, err := c.openSaved(e); err == nil {
+			return []*content.Version{version}
 		}
-	})
-	followAgain()
+	}
+	return nil
 }
-
-func (c *Core) isOffline(f *folder) bool                { return c.showing.IsOffline(f.shared()) }
-func (c *Core) noteSynced(f *folder, place *wire.Place) { c.showing.NoteSynced(f.shared(), place) }
-
-// Refusal implements vfs.FileSystem.
-func (c *Core) Refusal(deletes bool) syscall.Errno { return c.showing.Refusal(deletes) }

@@ -17,10 +17,10 @@ func (c *Core) NextCommit(ctx context.Context) (*wire.CommitRequest, error) {
 		var cursor *wire.Cursor
 		var durable bool
 		c.locked(func() {
-			c.catchUp.BeforeSending()
+			c.catchUpToSend()
 			if commit = c.takeSound(); commit != nil {
 				restored, cursor = c.restores.Known(commit.Ops[0].folder.shared()), commit.Ops[0].folder.Cursor
-				vacancies, durable = c.vacancies, !slices.ContainsFunc(commit.Ops, func(o *op) bool { return o.pushed > c.showing.DurableOps })
+				vacancies, durable = c.vacancies, !slices.ContainsFunc(commit.Ops, func(o *op) bool { return o.pushed > c.durableOps })
 			}
 		})
 		switch {

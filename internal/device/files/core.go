@@ -19,54 +19,39 @@ import (
 	"io"
 	"sync"
 	"sync/atomic"
-	"syscall"
 	"time"
 
 	"vouch/internal/clock"
-	"vouch/internal/device/accepting"
 	"vouch/internal/device/anchor"
-	"vouch/internal/device/backlog"
 	"vouch/internal/device/bodies"
-	"vouch/internal/device/catchup"
 	"vouch/internal/device/content"
 	"vouch/internal/device/database"
-	"vouch/internal/device/deletions"
 	"vouch/internal/device/errand"
-	"vouch/internal/device/health"
 	"vouch/internal/device/incident"
 	"vouch/internal/device/index"
 	"vouch/internal/device/intent"
 	"vouch/internal/device/journals"
 	"vouch/internal/device/locks"
 	"vouch/internal/device/mirror"
-	"vouch/internal/device/names"
-	"vouch/internal/device/outbox"
-	"vouch/internal/device/postponed"
 	"vouch/internal/device/quarantine"
-	"vouch/internal/device/race"
 	"vouch/internal/device/rebuild"
 	"vouch/internal/device/restores"
 	"vouch/internal/device/rounds"
 	"vouch/internal/device/rulebook"
-	"vouch/internal/device/showing"
 	"vouch/internal/device/space"
-	"vouch/internal/device/spin"
 	"vouch/internal/device/status"
 	"vouch/internal/device/stopped"
 	"vouch/internal/device/supply"
-	"vouch/internal/device/transfers"
 	"vouch/internal/device/tree"
 	"vouch/internal/device/waiting"
 	"vouch/internal/device/watch"
-	"vouch/internal/device/xattrs"
 	"vouch/internal/wire"
 )
-
-var errClosed = fmt.Errorf("the client is stopping: %w", syscall.EIO)
 
 // Core is the file system.
 type Core struct {
 	cfg        Config
+	opened     time.Time
 	random     io.Reader
 	index      *index.Index
 	store      *content.Store
@@ -87,40 +72,29 @@ type Core struct {
 	intent    *intent.Judge
 	rebuilder *rebuild.Rebuilder
 	supply    *supply.Supply
-	names     *names.Names
-	backlog   *backlog.Backlog
-	transfers *transfers.Set
-	showing   *showing.Gate
-	deletions *deletions.Witness
-	health    *health.Record
-	catchUp   *catchup.Waiter
-	desk      *accepting.Desk
 
 	ctx        context.Context // Ends at Close.
 	stop       context.CancelFunc
 	background sync.WaitGroup
 	connected  atomic.Bool
-	unsettled  outbox.Signal // Asks for a round.
+	unsettled  signal // Asks for a round.
 	reports    reports
 
-	mu      spin.Mutex
+	mu      sync.Mutex
 	closed  bool
 	changed chan struct{} // Closed by the next change. Nil while nobody listens.
 	ledger
 	folders
 	nodes
+	ties
 	programs
 	outgoing
-	upkeep
-	defeats   map[key]race.Loss
-	fallbacks map[key]*fallback
-	catchup.Waits
-	accepting.Decisions
-	space.Choices
-	xattrs.Calls
+	inbox
+	health
 	stopped.Commands
 	status.Questions
 	supply.Lender
+	recording
 	watchers *watch.Teller
 	copies   database.Copies[Process]
 }
@@ -131,8 +105,8 @@ func Open(cfg Config) (*Core, error) {
 	c.random = &lockedReader{source: c.cfg.Random}
 	c.ctx, c.stop = context.WithCancel(context.Background())
 	c.ledger, c.nodes = newLedger(), newNodes(cfg.FirstNumber)
-	c.outgoing, c.unsettled, c.defeats, c.fallbacks = newOutgoing(), outbox.NewSignal(), map[key]race.Loss{}, map[key]*fallback{}
-	c.upkeep, c.copies = upkeep{refusals: map[key]struct{}{}, attend: outbox.NewSignal()}, database.NewCopies[Process]()
+	c.outgoing, c.inbox, c.unsettled = newOutgoing(), c.newInbox(), newSignal()
+	c.health, c.copies = newHealth(), database.NewCopies[Process]()
 	c.supply = c.newSupply()
 	c.watchers = watch.NewTeller(forWatch{view{c}}, cfg.Device, c.cfg.User)
 	c.quarantine = quarantine.New(cfg.Disk, c.cfg.Clock, c.random)
@@ -147,12 +121,12 @@ func Open(cfg Config) (*Core, error) {
 	if c.index, condition, err = index.Open(cfg.Disk, &c.mu, c.newID(), append(rounds.FindReached(cfg.Disk), anchored.Found.Testimony())...); err != nil {
 		return nil, fmt.Errorf("open the index: %w", err)
 	}
-	c.health = health.New(health.Config{Core: view{c}, Incidents: &incident.Log{Index: c.index, Table: incidentTable}, NewID: c.newOpID, Clock: c.cfg.Clock, Logger: c.cfg.Logger})
+	c.incidents = incident.Log{Index: c.index, Table: tree.Table(incidentTable)}
 	orphanage, journalIsBehind := rebuild.LoadOrphanage(cfg.Disk), false
-	doubtful := condition != index.Sound || c.index.Get(doubtTable.Key()) != nil
+	doubtful := condition != index.Sound || c.index.Get(doubtTable.key()) != nil
 	c.store, recovered, err = content.Open(content.Config{
 		Disk: cfg.Disk, Memory: cfg.Memory, Buffers: cfg.Buffers, Quarantine: c.quarantine, Random: c.random, Descriptors: cfg.Descriptors / 2,
-		Fetch: c.supply.Fetch, FetchPart: c.supply.FetchPart, Admit: c.admitSave, Damaged: c.health.NoteDamage, Hashed: c.noteHashed, Untidy: c.unsettled.Raise,
+		Fetch: c.supply.Fetch, FetchPart: c.supply.FetchPart, Admit: c.admitSave, Damaged: c.noteDamage, Hashed: c.noteHashed, Untidy: c.unsettled.raise,
 		BodiesMissing: anchored.Found == "", Reached: anchored.Found.Order(), IndexIsBehind: doubtful,
 		Harmed: func(behind bool) func() error {
 			journalIsBehind = behind
@@ -162,14 +136,22 @@ func Open(cfg Config) (*Core, error) {
 	if err != nil {
 		return nil, fmt.Errorf("open the stored files: %w", err)
 	}
-	c.assemble(anchored, orphanage)
+	c.mirror, c.space, c.locks = c.newMirror(), c.newSpace(), c.newLocks()
+	c.supply.Local, c.Lender = supply.Local{Index: c.index, Store: c.store, Space: c.space}, c.supply.Lender()
+	c.rules, c.bodies, c.errands, c.waiting = c.newRules(), c.newBodies(), c.newErrands(), c.newWaiting()
+	c.rounds, c.journals = c.newRounds(anchored), journals.New(view{c})
+	c.stopped, c.Commands = c.newStopped()
+	c.status, c.Questions = c.newStatus()
+	c.aftermath = c.newAftermath()
+	c.rebuilder, c.intent, c.refreshed = c.newRebuilder(orphanage), c.newIntent(), c.newRefreshed()
+	c.restores = c.newRestores()
 	if err := c.recover(condition, journalIsBehind, recovered); err != nil {
 		return nil, errors.Join(fmt.Errorf("recover unsent saves: %w", err), c.store.Close())
 	}
 	if condition == index.Sound && !c.index.Flush() { // A torn index takes no changes until it is written anew, and lookups would fail.
-		_ = c.showing.SyncIndex() // The first round tries again.
+		_ = c.syncIndex() // The first round tries again.
 	}
-	c.showing.Opened = time.Now()
+	c.opened = time.Now()
 	if c.rounds.MayLack() {
 		c.background.Go(c.rounds.FindLacking)
 	}
@@ -178,27 +160,6 @@ func Open(cfg Config) (*Core, error) {
 	c.background.Go(func() { c.scrubber().Run(c.ctx) })
 	c.background.Go(c.spaceLoop)
 	return c, nil
-}
-
-// assemble makes the parts, each after those that it is given.
-func (c *Core) assemble(anchored *anchor.Anchor, orphanage *rebuild.Orphanage) {
-	c.names = names.New(names.Config{Core: view{c}, Index: c.index, Tables: names.Tables{Name: nameTable, Odd: oddNameTable, Count: countTable, Entry: entryTable}})
-	c.backlog = backlog.New(backlog.Config{Core: view{c}})
-	c.mirror, c.space, c.locks = c.newMirror(), c.newSpace(), c.newLocks()
-	c.supply.Local, c.Lender = supply.Local{Index: c.index, Store: c.store, Space: c.space}, c.supply.Lender()
-	c.rules, c.bodies, c.errands, c.waiting = c.newRules(), c.newBodies(), c.newErrands(), c.newWaiting()
-	c.rounds, c.journals = c.newRounds(anchored), journals.New(view{c})
-	c.postponed = postponed.New(postponed.Config{Core: view{c}, Index: c.index, Table: postponedTable, Rules: c.rules, Rounds: c.rounds, Bodies: c.bodies})
-	c.stopped, c.Commands = c.newStopped()
-	c.status, c.Questions = c.newStatus()
-	c.aftermath = c.newAftermath()
-	c.rebuilder, c.intent, c.refreshed = c.newRebuilder(orphanage), c.newIntent(), c.newRefreshed()
-	c.restores = c.newRestores()
-	c.transfers = transfers.New(transfers.Config{Core: forTransfers{view{c}}, Lock: &c.mu, Store: c.store, Supply: c.supply, Space: c.space, Backlog: c.backlog})
-	c.showing = showing.New(showing.Config{Core: view{c}, Disk: c.cfg.Disk, Index: c.index, Store: c.store, Rounds: c.rounds, Mirror: c.mirror, Rebuilder: c.rebuilder, Backlog: c.backlog, Table: welcomedTable})
-	c.deletions = deletions.New(deletions.Config{Core: forDeletions{view{c}}, Backlog: c.backlog, Device: c.cfg.Device})
-	c.catchUp, c.desk = c.newWaiter(), accepting.New(accepting.Config{Core: forDesk{view{c}}, Rules: c.rules, Journals: c.journals, Errands: c.errands})
-	c.Waits, c.Decisions, c.Choices, c.Calls = c.catchUp, c.desk, c.space, xattrs.New(c.xattrs, c.stateAttribute, c.changeAttributes)
 }
 
 // Close stops the background work and makes everything durable.
@@ -266,29 +227,17 @@ func (c *Core) locked(change func()) {
 	change()
 }
 
-// lockedEagerly is for one that an application waits for.
-func (c *Core) lockedEagerly(change func()) {
-	c.mu.LockEagerly()
-	defer c.unlock()
-	change()
-}
-
 // freeMaps returns the memory that a burst left in maps, which never get smaller by themselves.
 func (c *Core) freeMaps() {
 	tree.Renew(&c.due)
 	tree.Renew(&c.queued)
 	tree.Renew(&c.borrowers)
-	c.backlog.FreeMaps()
-	c.transfers.FreeMaps()
+	tree.Renew(&c.incoming)
+	tree.Renew(&c.blocked)
+	tree.Renew(&c.claims)
+	tree.Renew(&c.wanted)
 	tree.Renew(&c.byNumber)
 	tree.Renew(&c.byEntry)
-	for _, f := range c.all {
-		first := c.lastPosition + 1
-		if len(f.queue.Ops) > 0 {
-			first = f.queue.Ops[0].Position
-		}
-		f.named.Trim(len(f.queue.Ops), first)
-	}
 	c.forgetTimes()
 	c.loaded = map[key]*file{}
 	c.intent.Prune()
@@ -320,6 +269,18 @@ func (r *lockedReader) Read(p []byte) (int, error) {
 	return r.source.Read(p)
 }
 
+// signal wakes one goroutine, now or when it next listens.
+type signal chan struct{}
+
+func newSignal() signal { return make(signal, 1) }
+
+func (s signal) raise() {
+	select {
+	case s <- struct{}{}:
+	default:
+	}
+}
+
 // review runs work in the background, and has Wait wait for it.
 func (c *Core) review(walk func()) {
 	c.reviews++
@@ -334,11 +295,3 @@ func (c *Core) review(walk func()) {
 
 // pause reports false if the core closes first.
 func (c *Core) pause(d time.Duration) bool { return clock.Sleep(c.ctx, d) }
-
-func (c *Core) until(ctx context.Context, ready func() bool) error {
-	err := c.await(ctx, ready)
-	if err == nil {
-		c.unlock()
-	}
-	return err
-}

@@ -28,7 +28,7 @@ func (c *Core) crossedFrom(e *file) *file {
 		c.crossings.Remove(at)
 	}
 	if directory := c.crossedFrom(c.parent(e)); directory != nil {
-		return c.at(directory.folder, placeIn(directory.id, at.Name))
+		return c.at(directory.folder, placeIn(directory.id, at.name))
 	}
 	return nil
 }

@@ -102,14 +102,14 @@ func (c *Core) reviewDatabase(e *file) bool {
 
 // wakeDatabase has a database that waits for its programs see whether they have gone.
 func (c *Core) wakeDatabase(n *node) {
-	if c.releaseKept(n); c.backlog.Len() == 0 {
+	if c.releaseKept(n); len(c.incoming) == 0 {
 		return
 	}
 	for _, e := range c.entriesOf(n) {
 		for _, waiter := range []*file{e, c.ownerAt(e.folder, e.Place)} {
-			if waiter != nil && (c.backlog.IsHeld(waiter.shared()) || c.backlog.IsInTheWay(waiter.shared())) {
+			if waiter != nil && (c.incoming[waiter.key].held || c.blocked[waiter.key] != nil) {
 				c.revisit(waiter)
-				c.backlog.Wake(waiter.shared())
+				c.wakeBlocked(waiter.key)
 			}
 		}
 	}
@@ -117,7 +117,7 @@ func (c *Core) wakeDatabase(n *node) {
 
 // watchJournal lets a database follow the remote tree once its journal has gone.
 func (c *Core) watchJournal(e *file, old *entry.Entry) {
-	if f, place := e.folder, old.Place; !place.EqualVT(e.Place) && c.ownerAt(f, place) != nil && (c.backlog.Len() > 0 || c.ownerAt(f, place).isOnlyKeptOpen()) {
+	if f, place := e.folder, old.Place; !place.EqualVT(e.Place) && c.ownerAt(f, place) != nil && (len(c.incoming) > 0 || c.ownerAt(f, place).isOnlyKeptOpen()) {
 		c.afterwards(func() { c.locked(func() { c.revisit(c.ownerAt(f, place)) }) })
 	}
 }

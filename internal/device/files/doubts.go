@@ -8,6 +8,7 @@ import (
 	"vouch/internal/device/entry"
 	"vouch/internal/device/finished"
 	"vouch/internal/device/marks"
+	"vouch/internal/device/tree"
 	"vouch/internal/doubt"
 	"vouch/internal/wire"
 )
@@ -55,7 +56,7 @@ const marksTable table = '!' // See marks.Owed.
 
 func (c *Core) owedMarks() marks.Owed {
 	spawn := func(work func(context.Context)) { c.spawn(func() { work(c.ctx) }) }
-	return marks.Owed{Index: c.index, Table: marksTable, Locked: c.locked, Spawn: spawn, Remote: c.cfg.Remote}
+	return marks.Owed{Index: c.index, Table: tree.Table(marksTable), Locked: c.locked, Spawn: spawn, Remote: c.cfg.Remote}
 }
 
 func (c *Core) keepDroppedMark(o *op) {

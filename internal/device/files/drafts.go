@@ -10,6 +10,7 @@ import (
 	"vouch/internal/device/entry"
 	"vouch/internal/device/held"
 	"vouch/internal/device/intent"
+	"vouch/internal/device/report"
 	"vouch/internal/wire"
 )
 
@@ -17,7 +18,8 @@ import (
 type work struct {
 	intent.Draft
 	draft    *content.Draft
-	baseSize int64 // Changes below this alter saved bytes.
+	baseSize int64  // Changes below this alter saved bytes.
+	turn     uint64 // That of the last handle to end, if its programs' fate was awaited.
 	// lacksJournal is the copy of a database that was in mid-transaction.
 	lacksJournal bool
 	// rewound is a draft as a crash left it. It may have gone further, and been sent under its op id.
@@ -49,8 +51,7 @@ func (c *Core) change(ctx context.Context, p Process, n *node, h *handle, change
 	err := c.withRoom(func() (err error) {
 		n.writing.RLock()
 		defer n.writing.RUnlock()
-		c.mu.LockEagerly()
-		c.intent.BeforeEdit(p, &h.Handle, change.evidence())
+		c.mu.Lock()
 		if err = c.keepSaves(h, change); err != nil {
 			w = n.work
 		} else {
@@ -59,7 +60,6 @@ func (c *Core) change(ctx context.Context, p Process, n *node, h *handle, change
 				w.Mixes = true
 			}
 		}
-		ctx := c.patientIfArriving(ctx, n)
 		c.unlock()
 		switch {
 		case err != nil:
@@ -104,7 +104,10 @@ func (c *Core) noteFailure(n *node, h *handle, w *work, change edit, err error) 
 // noteLostStores runs when mapped pages could not even begin a draft. No call of their program fails, and there is nothing to set aside.
 func (c *Core) noteLostStores(n *node, err error) {
 	if e := c.entryOf(n); e != nil {
-		c.health.NotifyOnce(c.path(e), "what a program stored in it through a mapping is lost, because a write failed: "+err.Error()+". Save it again")
+		lost := report.Problem{Path: c.path(e), Message: "what a program stored in it through a mapping is lost, because a write failed: " + err.Error() + ". Save it again"}
+		if !slices.Contains(c.notices, lost) {
+			c.notify(lost.Path, lost.Message)
+		}
 	}
 }
 
@@ -137,7 +140,6 @@ func (c *Core) workFor(n *node, p Process, h *handle, change edit) (*work, error
 		note(&w.InPlace, true)
 	}
 	note(&w.Closed, false)
-	record, w.Turn = record || w.Turn != 0, 0
 	if w.Held != "" && !n.beingWritten() {
 		w.Sittings, record = w.Sittings+1, true
 	}

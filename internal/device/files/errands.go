@@ -4,11 +4,12 @@ import (
 	"vouch/internal/device/content"
 	"vouch/internal/device/entry"
 	"vouch/internal/device/errand"
+	"vouch/internal/device/tree"
 	"vouch/internal/disk"
 )
 
 func (c *Core) newErrands() *errand.List {
-	return &errand.List{Core: view{c}, Index: c.index, Table: asideTable, Quarantine: c.quarantine, History: c.cfg.Remote.History}
+	return &errand.List{Core: view{c}, Index: c.index, Table: tree.Table(asideTable), Quarantine: c.quarantine, History: c.cfg.Remote.History}
 }
 
 // quarantineSaved keeps a save that is about to leave the folder. Its bytes are not freed until they are copied.
@@ -34,7 +35,7 @@ func (c *Core) holdSaved(job *errand.Errand) {
 	job.Then = func() {
 		c.rounds.Release(t)
 		c.bodies.Use([]uint64{job.Saved.Body}, nil)
-		c.unsettled.Raise()
+		c.unsettled.raise()
 	}
 }
 

@@ -27,8 +27,8 @@ func (c *Core) expectUpdate(update *wire.Update) (done func()) {
 
 func (c *Core) expectBacklog() (done func()) {
 	return c.expect(func(list *cached.List) {
-		for k := range c.backlog.All() {
-			list.Behind(k)
+		for k := range c.incoming {
+			list.Behind(k.shared())
 		}
 	})
 }

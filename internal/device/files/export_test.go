@@ -10,7 +10,6 @@ import (
 	"vouch/internal/device/entry"
 	"vouch/internal/device/order"
 	"vouch/internal/device/seen"
-	"vouch/internal/device/tree"
 )
 
 // PretendViews has a process read as many files as it is remembered for.
@@ -26,8 +25,7 @@ func (c *Core) PretendViews(p Process) {
 func (c *Core) PretendNames(count uint64) {
 	c.locked(func() {
 		for _, f := range c.all {
-			c.index.Put(countTable.In(f.shared()), tree.EncodeCount(count))
-			c.names.Recall(f.shared())
+			f.names = count
 		}
 	})
 }
@@ -53,10 +51,11 @@ func (c *Core) Behind() string {
 	c.mu.Lock()
 	defer c.unlock()
 	var text strings.Builder
-	for k, behind := range c.backlog.All() {
-		fmt.Fprintf(&text, "%x %+v wanted=%v %v: %s\n", k.ID, behind, c.transfers.Of(k).Wanted, c.transfers.Of(k).Failure, describeTrees(c.get(ownKey(k))))
-		if behind.Blocker != 0 {
-			fmt.Fprintf(&text, "  behind %x: %s\n", behind.Blocker, describeTrees(c.get(ownKey(k.Folder.Key(behind.Blocker)))))
+	for k, behind := range c.incoming {
+		_, wanted := c.wanted[k]
+		fmt.Fprintf(&text, "%x %+v wanted=%v %v: %s\n", k.id, behind, wanted, c.stalled[k], describeTrees(c.get(k)))
+		if behind.blocker != 0 {
+			fmt.Fprintf(&text, "  behind %x: %s\n", behind.blocker, describeTrees(c.get(key{k.folder, behind.blocker})))
 		}
 	}
 	for _, f := range c.all {
@@ -86,7 +85,7 @@ func (c *Core) Audit() (err error) {
 		}
 	}
 	uses, stored := map[uint64]uint64{}, int64(0)
-	claims := map[tree.Spot]uint64{}
+	claims := map[spot]uint64{}
 	for _, f := range c.all {
 		var turns order.Waiting
 		for _, h := range c.awaited {
@@ -95,9 +94,9 @@ func (c *Core) Audit() (err error) {
 			}
 		}
 		named, inodes := 0, map[uint64]uint64{}
-		for _, id := range c.lastParts(entryTable.In(f.shared())) {
+		for _, id := range c.lastParts(entryTable.in(f)) {
 			e := c.get(key{f, id})
-			check(bytes.Equal(e.Encode(), c.index.Get(entryTable.In(f.shared(), id))), "%x was changed and not saved", id)
+			check(bytes.Equal(e.Encode(), c.index.Get(entryTable.in(f, id))), "%x was changed and not saved", id)
 			stored += entry.StoredBytes(e.Entry)
 			turns.Hold(e.Turn)
 			turns.Hold(c.aftermath.TurnOf(e.shared()))
@@ -122,27 +121,27 @@ func (c *Core) Audit() (err error) {
 			check((e.Draft != nil) == (n != nil && n.work != nil), "%x and its node disagree about a draft", id)
 			check(!c.isCompanion(e) || e.Place != nil, "%x is a journal without a name", id)
 		}
-		check(named == len(c.lastParts(nameTable.In(f.shared()))), "the name table has extra rows")
+		check(named == len(c.lastParts(nameTable.in(f))), "the name table has extra rows")
 		check(fmt.Sprint(turns) == fmt.Sprint(f.queue.Waiting), "turns %v are kept, not %v", f.queue.Waiting, turns)
-		check(uint64(named) == tree.DecodeCount(c.index.Get(countTable.In(f.shared()))), "the count of names is not %d", named)
+		check(uint64(named) == f.names, "%d names, not %d", named, f.names)
 		for _, o := range f.queue.Ops {
 			if body := o.Bytes.GetBody(); body != 0 {
 				uses[body]++
 			}
 		}
 	}
-	check(maps.Equal(claims, c.backlog.Claims()), "the claims are %v, not %v", c.backlog.Claims(), claims)
+	check(maps.Equal(claims, c.claims), "the claims are %v, not %v", c.claims, claims)
 	check(stored == c.space.WholeBytes(), "%d bytes are stored, not %d", stored, c.space.WholeBytes())
-	for _, id := range c.lastParts(asideTable.Key()) {
+	for _, id := range c.lastParts(asideTable.key()) {
 		if job := c.errands.Promised(id); job.Saved != nil {
 			uses[job.Saved.Body]++
 		}
 	}
 	for body, count := range uses {
-		check(max(1, tree.DecodeCount(c.index.Get(sharedTable.Key(body)))) == count, "body %x has %d users", body, count)
-		check(c.index.Get(garbageTable.Key(body)) == nil, "body %x is in use, and garbage", body)
+		check(max(1, decodeCount(c.index.Get(sharedTable.key(body)))) == count, "body %x has %d users", body, count)
+		check(c.index.Get(garbageTable.key(body)) == nil, "body %x is in use, and garbage", body)
 	}
-	for _, body := range c.lastParts(sharedTable.Key()) {
+	for _, body := range c.lastParts(sharedTable.key()) {
 		check(uses[body] > 1, "body %x is not shared", body)
 	}
 	return err
@@ -150,15 +149,8 @@ func (c *Core) Audit() (err error) {
 
 // ForgetHeights leaves directories as a release without those bounds stored them.
 func (c *Core) ForgetHeights() {
-	c.names.EachBeneath(tree.AllFolders(view{c})[0].Root(), func(found tree.File) {
-		e := c.own(found)
+	c.eachBeneath(c.allFolders()[0].root(), func(e *file) {
 		e.Height = 0
 		c.save(e)
 	})
-}
-
-// LateLooks counts the questions about programs that were answered with the core locked.
-func (c *Core) LateLooks() (count int) {
-	c.locked(func() { count = c.intent.Looks.Late })
-	return count
 }

@@ -23,7 +23,7 @@ type fallback struct {
 // reviewFallback follows every change to an entry, and to the connection.
 func (c *Core) reviewFallback(e *file) {
 	var place *wire.Place
-	if isComing(e) && e.LastWhole().GetContent().GetSize() > 0 && c.isOffline(e.folder) && !c.transfers.IsCopying(e.shared()) && !order.MayGoBack(e.Entry) {
+	if isComing(e) && e.LastWhole().GetContent().GetSize() > 0 && c.isOffline(e.folder) && !c.copying[e.key] && !order.MayGoBack(e.Entry) {
 		place = lastWholeBeside(e.Place)
 	}
 	if old := c.fallbacks[e.key]; old != nil && !old.place.EqualVT(place) {

@@ -4,12 +4,9 @@ import (
 	"bytes"
 	"time"
 
-	"vouch/internal/device/backlog"
 	"vouch/internal/device/content"
 	"vouch/internal/device/entry"
 	"vouch/internal/device/order"
-	"vouch/internal/device/transfers"
-	"vouch/internal/device/tree"
 	"vouch/internal/wire"
 )
 
@@ -17,32 +14,35 @@ import (
 // fetched and costs two fsyncs. One whose revision has just come, or a small one that nobody
 // has read, is downloaded into a new body instead, so that thousands share theirs.
 
+// lacks reports whether an entry shows a revision without having its bytes, and could take a body as it is.
+func lacks(e *file) bool {
+	return e.exists() && e.Saved.GetPartial() && e.Saved.Version == 0 && e.Draft == nil && e.Link == 0
+}
+
 // canRefetch reports whether the servers have all that an entry holds.
 func (c *Core) canRefetch(e *file) bool {
 	return e.exists() && e.ShowsRemote() && !e.Saved.Fresh && e.Draft == nil && e.Link == 0 && len(c.queued[e.key]) == 0
 }
 
-// FillsAnew leaves out what was saved here, since recovery takes a torn body of that for lost work.
-func (v forTransfers) FillsAnew(k tree.Key) bool {
-	c, e := v.c, v.file(k)
-	return e.view().Lacks() && c.canRefetch(e) && e.Saved.CtimeNs == 0 &&
+// fillsAnew leaves out what was saved here, since recovery takes a torn body of that for lost work.
+func (c *Core) fillsAnew(e *file) bool {
+	return lacks(e) && c.canRefetch(e) && e.Saved.CtimeNs == 0 &&
 		(e.Saved.Coming || e.Saved.Content.GetSize() <= wire.BlockSize && !c.space.MayHaveParts(e.shared()))
 }
 
-// EndFill gives an entry the body that was downloaded for it, unless it has been changed here meanwhile.
-func (v forTransfers) EndFill(k tree.Key, t transfers.Fill, version *content.Version) {
-	c, e := v.c, v.file(k)
+// endFill gives an entry the body that was downloaded for it, unless it has been changed here meanwhile.
+func (c *Core) endFill(e *file, t *transfer, version *content.Version) {
 	stored := c.rounds.Track(version)
 	version.Close()
-	switch takes := v.FillsAnew(k); {
+	switch takes := c.fillsAnew(e); {
 	case takes && entry.SameContent(e.Saved.Content, stored.Content):
 		if c.retireBytes(e); e.Saved.Coming {
 			c.noteSynced(e.folder, e.Place)
 		} else {
-			e.Earlier = e.AsEarlier()
+			e.Earlier = e.keepForFallback()
 		}
 		c.changeBody(e, stored)
-	case takes && e.Saved.Coming && t.Shown.Coming && bytes.Equal(e.LastKept().GetParent(), t.KeptParent):
+	case takes && e.Saved.Coming && t.shown.Coming && bytes.Equal(e.LastKept().GetParent(), t.keptParent):
 		c.keepReplaced(e, t, stored)
 	default:
 		if stored.Body == stored.Version {
@@ -55,12 +55,12 @@ func (v forTransfers) EndFill(k tree.Key, t transfers.Fill, version *content.Ver
 }
 
 // keepReplaced takes the bytes of a revision that a newer one replaced while they came.
-func (c *Core) keepReplaced(e *file, t transfers.Fill, stored *entry.Stored) {
+func (c *Core) keepReplaced(e *file, t *transfer, stored *entry.Stored) {
 	c.retireBytes(e)
-	order.NoteWhole(e.Entry, withBody(t.Shown, stored), t.Revision.Place)
-	if behind, ok := c.backlog.Of(e.shared()); ok && t.Revision.Seq >= behind.Seq {
-		c.backlog.Set(e.shared(), backlog.Arrival{Seq: t.Revision.Seq + 1, Since: time.Now()})
-		c.cfg.Observer.Shown(e.folder.Id, t.Revision)
+	order.NoteWhole(e.Entry, withBody(t.shown, stored), t.revision.Place)
+	if behind, ok := c.incoming[e.key]; ok && t.revision.Seq >= behind.seq {
+		c.incoming[e.key] = arrival{seq: t.revision.Seq + 1, since: time.Now()}
+		c.cfg.Observer.Shown(e.folder.Id, t.revision)
 	}
 	c.save(e)
 }
@@ -80,27 +80,4 @@ func (c *Core) changeBody(e *file, stored *entry.Stored) {
 		n.version = nil
 		_ = c.openBytes(n) // The next read tries again.
 	}
-}
-
-// forTransfers is the core as a transfers.Core.
-type forTransfers struct{ view }
-
-func (c *Core) want(k key, wanted *wire.Content) { c.transfers.Want(k.shared(), wanted) }
-
-func (v forTransfers) NoteWhole(k tree.Key, version *content.Version) {
-	if e, manifest := v.file(k), version.Manifest(); e.Saved.GetBody() == uint64(manifest.Body) && entry.SameContent(e.Saved.Content, manifest.Content) {
-		e.Saved.Partial, e.Saved.Coming = false, false
-		v.c.save(e)
-		v.c.mirror.Mark(k.Folder, e.Place, false) // A repair may have had to make its body anew.
-	}
-}
-
-func (v forTransfers) LeaveOnDemand(k tree.Key) {
-	v.c.retireBytes(v.file(k))
-	v.ExpectNothing(k)
-}
-
-func (v forTransfers) ExpectNothing(k tree.Key) {
-	v.file(k).Saved.Coming = false
-	v.c.save(v.file(k))
 }

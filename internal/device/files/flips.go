@@ -3,6 +3,7 @@ package files
 import (
 	"vouch/internal/device/entry"
 	"vouch/internal/device/outbox"
+	"vouch/internal/device/verdict"
 	"vouch/internal/wire"
 )
 
@@ -22,7 +23,6 @@ func (c *Core) takeSound() *outbox.Commit[*op] {
 			c.announceChange()
 			return nil
 		}
-		o.Op.MadeFrom = c.space.Stock.MadeFrom(o.folder.shared(), o.Queued)
 	}
 	return commit
 }
@@ -32,7 +32,7 @@ func (c *Core) mend(o *op) bool {
 	if c.reloadIfAltered(o) {
 		return true
 	}
-	c.health.NoteFlip(c.pathAt(o.folder, o.Op.Place))
+	c.noteFlip(c.pathAt(o.folder, o.Op.Place))
 	o.State, o.Outcome = outbox.Answered, &wire.Outcome{Result: wire.Outcome_REFUSED, Reason: "it had changed in this device's memory"}
 	c.finishAnswered(o.folder)
 	return false
@@ -44,11 +44,11 @@ func (c *Core) reloadIfAltered(o *op) bool {
 		return true
 	}
 	stored := new(entry.Queued)
-	if stored.UnmarshalVT(c.index.Get(queueTable.In(o.folder.shared(), o.Position))) != nil || stored.Op == nil || stored.Op.Altered() {
+	if stored.UnmarshalVT(c.index.Get(queueTable.in(o.folder, o.Position))) != nil || stored.Op == nil || stored.Op.Altered() {
 		return false
 	}
 	o.Op = stored.Op
-	c.health.NoteFlip(c.pathAt(o.folder, o.Op.Place))
+	c.noteFlip(c.pathAt(o.folder, o.Op.Place))
 	return true
 }
 
@@ -59,4 +59,9 @@ func (c *Core) changeOp(o *op, change func()) {
 		o.Op.Sum = o.Op.Checksum()
 	}
 	c.storeOp(o)
+}
+
+func (c *Core) noteFlip(path string) {
+	c.noteIncident(path, verdict.Flip)
+	c.notify(path, "a bit changed in this device's memory, and was caught before it could be sent. Have the memory tested")
 }

@@ -12,9 +12,9 @@ func (c *Core) FlipQueuedName(name string, both bool) {
 				}
 				o.Op = o.Op.CloneVT()
 				o.Op.Place.Name[0] ^= 1
-				if stored := bytes.Clone(c.index.Get(queueTable.In(o.folder.shared(), o.Position))); both { // As it was put there: the table mends a later flip.
+				if stored := bytes.Clone(c.index.Get(queueTable.in(o.folder, o.Position))); both { // As it was put there: the table mends a later flip.
 					stored[bytes.Index(stored, []byte(name))] ^= 1
-					c.index.Put(queueTable.In(o.folder.shared(), o.Position), stored)
+					c.index.Put(queueTable.in(o.folder, o.Position), stored)
 				}
 			}
 		}

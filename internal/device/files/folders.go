@@ -10,7 +10,6 @@ import (
 	"vouch/internal/device/entry"
 	"vouch/internal/device/locks"
 	"vouch/internal/device/mirror"
-	"vouch/internal/device/order"
 	"vouch/internal/device/outbox"
 	"vouch/internal/device/plan"
 	"vouch/internal/device/tree"
@@ -20,18 +19,21 @@ import (
 // folder is one shared folder. Its Id never changes.
 type folder struct {
 	*entry.Folder
-	view tree.Folder
+	names uint64 // How many files, directories and links it has here.
+	view  tree.Folder
 	// vacated holds the names that files have left, by directory, until an op says so.
 	vacated map[uint64]map[string]uint64
 
 	kept    []*keptDatabase // Those that have holders.
 	detours detour.Set
 
+	// wasAway holds from a start, a pause or an outage until the ignore rules have been heard.
+	wasAway     bool
+	stopCatchUp func() // Not nil while hearRules runs.
 	moves
 	locks *locks.Table // To read. The core's locks.Guard changes it.
 
 	queue *outbox.Queue[*op]
-	named order.Named
 
 	resent   uint64 // The last position in the queue once lost work had been put first.
 	lostUpTo uint64 // The last position in the queue when the servers turned out to have lost its history.
@@ -85,20 +87,27 @@ func (c *Core) folderNamed(name string) *folder {
 	return nil
 }
 
+// allFolders is for callers that have not locked the core.
+func (c *Core) allFolders() []*folder {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return slices.Clip(c.all)
+}
+
 func (c *Core) saveFolder(f *folder) {
 	value, _ := f.MarshalVT()
-	c.index.Put(folderTable.In(f.shared()), value)
+	c.index.Put(folderTable.in(f), value)
 	c.supply.SetRebuilding(f.Id, f.Rebuilding)
 }
 
 func (c *Core) loadFolders() {
-	for key, value := range c.index.From(folderTable.Key(), folderTable.Key()) {
+	for key, value := range c.index.From(folderTable.key(), folderTable.key()) {
 		slot, _ := binary.Uvarint(key[1:])
 		stored := new(entry.Folder)
 		_ = stored.UnmarshalVT(value) // It passed the index's checksum.
 		f := c.newFolder(stored, slot)
 		c.rules.Recall(f.shared())
-		c.names.Recall(f.shared())
+		f.names = decodeCount(c.index.Get(countTable.in(f)))
 		f.queue = c.outbox.AddFolder(f.Folder)
 		c.stopped.Recall(f.shared())
 	}
@@ -123,27 +132,27 @@ func (c *Core) SetFolders(grants []*wire.Grant) {
 		case grant.Permission == wire.Permission_NONE:
 		case f == nil:
 			c.addFolder(id, name)
-			c.showing.NoteSynced(nil, placeIn(0, name))
+			c.noteSynced(folderList, placeIn(0, name))
 		case f.Name != name: // It has been renamed, or a restore has brought it back.
 			c.freeFolderName(name)
 			c.renameFolder(f, name)
-			c.showing.NoteSynced(nil, placeIn(0, name))
+			c.noteSynced(folderList, placeIn(0, name))
 		}
 	}
 	for _, f := range c.all {
 		f.Member, f.Writer = permissions[f.Id] != wire.Permission_NONE, permissions[f.Id] == wire.Permission_WRITE
 		c.mirror.Label(f.shared())
 		if c.saveFolder(f); f.Member {
-			if !c.catchUp.HasHeard(f.shared()) || restored != c.restores.Known(f.shared()) { // Servers that were rolled back say nothing.
+			if f.wasAway || restored != c.restores.Known(f.shared()) { // Servers that were rolled back say nothing.
 				c.outbox.AskAgain(f.queue)
 			}
 			c.stopped.Welcome(f.shared(), restored)
 			c.restores.Welcome(f.shared(), restored, recoveries)
 		}
 	}
-	c.showing.Welcome()
+	c.welcomed = true
 	c.retryDeferred()
-	c.attend.Raise()
+	c.attend.raise()
 }
 
 // removedName is what a folder is called once another has taken its name.
@@ -171,7 +180,7 @@ func (c *Core) addFolder(id uint64, name string) {
 	_, err := c.cfg.Disk.Lstat(path.Join(mirror.Dir, name))
 	found := err == nil && c.folderNamed(name) == nil && !c.mirror.IsLeaving(name)
 	c.freeFolderName(name)
-	f := c.newFolder(&entry.Folder{Id: id, Name: name, AddedNs: c.now(), Unlisted: true}, uint64(len(c.all)))
+	f := c.newFolder(&entry.Folder{Id: id, Name: name, AddedNs: c.now()}, uint64(len(c.all)))
 	f.Rebuilding, f.queue = found || c.inDoubt(), c.outbox.AddFolder(f.Folder)
 	c.rules.Recall(f.shared())
 	if c.stopped.Recall(f.shared()); found {

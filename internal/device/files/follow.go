@@ -5,14 +5,21 @@ import (
 	"slices"
 	"time"
 
-	"vouch/internal/device/backlog"
 	"vouch/internal/device/entry"
 	"vouch/internal/device/order"
-	"vouch/internal/device/outbox"
 	"vouch/internal/device/plan"
 	"vouch/internal/device/restores"
 	"vouch/internal/wire"
 )
+
+// arrival is an entry that is behind the remote tree.
+type arrival struct {
+	seq     uint64 // The oldest revision that it has not caught up with.
+	since   time.Time
+	blocker uint64 // The entry that is in its way, if any.
+	byName  bool   // The blocker has the name that it needs.
+	held    bool   // It waits for a writer or a person.
+}
 
 // follow brings an entry as near to the remote tree as it can get now.
 func (c *Core) follow(e *file) {
@@ -21,8 +28,6 @@ func (c *Core) follow(e *file) {
 	}
 	if c.takeSteps(e); isComing(e) {
 		c.want(e.key, e.Saved.Content)
-	} else if len(c.queued[e.key]) > 0 && len(c.defeats[e.key]) == 0 && c.backlog.Has(e.shared()) && c.requests(e).ShowBeneath(e.Entry) {
-		c.cfg.Observer.Shown(e.folder.Id, e.Remote)
 	}
 	c.reviewFallback(e)
 }
@@ -30,18 +35,18 @@ func (c *Core) follow(e *file) {
 func (c *Core) takeSteps(e *file) {
 	for {
 		step := c.nextStep(e)
-		behind, isBehind := c.backlog.Of(e.shared())
+		behind, isBehind := c.incoming[e.key]
 		if step == plan.Done {
 			c.caughtUp(e)
 			return
 		}
 		if isBehind || step != plan.AwaitServers {
 			if !isBehind {
-				behind = backlog.Arrival{Seq: e.Remote.GetSeq(), Since: time.Now()}
+				behind = arrival{seq: e.Remote.GetSeq(), since: time.Now()}
 			}
-			c.backlog.Set(e.shared(), backlog.Arrival{Seq: behind.Seq, Since: behind.Since, Held: step == plan.AwaitWriter})
+			c.incoming[e.key] = arrival{seq: behind.seq, since: behind.since, held: step == plan.AwaitWriter}
 		}
-		if !c.showing.TakesArrivals(e.folder.shared()) && step != plan.GoBack || !c.take(e, step) {
+		if !c.takesArrivals(e.folder) && step != plan.GoBack || !c.take(e, step) {
 			return
 		}
 		c.save(e)
@@ -54,17 +59,17 @@ func (c *Core) nextStep(e *file) plan.Step {
 	onlyEdits := moved && order.OnlyEdit(c.queued[e.key], (*op).request)
 	succeeds := e.Place == nil && c.handed[spotOf(e.folder, e.Remote.GetPlace())] != nil // It takes the name even offline.
 	return plan.Incoming(e.Entry, plan.Facts{
-		Queued: queued, OnlyEdits: onlyEdits, Offline: c.isOffline(e.folder) && !succeeds && !c.transfers.IsCopying(e.shared()),
+		Queued: queued, OnlyEdits: onlyEdits, Offline: c.isOffline(e.folder) && !succeeds && !c.copying[e.key],
 		InUse: e.Kind == wire.Kind_FILE && e.Agreed != nil && (!queued || onlyEdits) && !e.ShowsRemote() && c.inUse(e),
 	})
 }
 
 func (c *Core) caughtUp(e *file) {
-	if !c.backlog.Has(e.shared()) {
+	if _, wasBehind := c.incoming[e.key]; !wasBehind {
 		return
 	}
-	c.backlog.End(e.shared())
-	c.transfers.ForgetFailure(e.shared())
+	delete(c.incoming, e.key)
+	delete(c.stalled, e.key)
 	c.announceChange()
 	if e.Remote.GetSeq() != 0 {
 		c.cfg.Observer.Shown(e.folder.Id, e.Remote)
@@ -168,7 +173,7 @@ func (c *Core) relocate(e *file, place *wire.Place) {
 
 // replace shows remote content at once, so that revisions show in the order of the log whatever their sizes.
 func (c *Core) replace(e *file) bool {
-	if e.Place == nil && (c.awaitsOriginal(e) || c.awaitsRemoval(e) || !c.hasWay(e, e.Remote.Place)) || c.intent.IsFinishing(e.shared()) {
+	if e.Place == nil && (c.awaitsOriginal(e) || !c.hasWay(e, e.Remote.Place)) || c.intent.IsFinishing(e.shared()) {
 		return false
 	}
 	stored := &entry.Stored{Content: e.Remote.Content}
@@ -204,28 +209,14 @@ func (c *Core) awaitsOriginal(e *file) bool {
 	return false
 }
 
-// awaitsRemoval keeps back a directory that this device made and has removed since. The servers may know it by another id than its ops do.
-func (c *Core) awaitsRemoval(e *file) bool {
-	if !e.isDir() || e.Remote.Device != c.cfg.Device {
-		return false
-	}
-	for _, o := range e.folder.queue.Front() {
-		if o.State != outbox.Gone && o.Op.Verb == wire.Op_DELETE && o.From.EqualVT(e.Remote.Place) {
-			c.block(e, o.Entry, false)
-			return true
-		}
-	}
-	return false
-}
-
 // leadsInto reports whether a file's changes may be following a save into a conflict copy.
 func (c *Core) leadsInto(e *file, copied *wire.Revision) bool {
 	deleting := e.Place == nil && e.Agreed != nil ||
 		slices.ContainsFunc(c.queued[e.key], func(o *op) bool { return o.Op.Verb == wire.Op_DELETE })
 	shown := e.Remote != nil && e.Agreed != nil && e.Saved != nil &&
 		entry.SameContent(e.Saved.Content, copied.Content) && !entry.SameContent(e.Saved.Content, e.Remote.Content)
-	editing := e.Agreed != nil && (e.Unsent != nil || len(c.queued[e.key]) > 0)
-	return shown || copied.Device == c.cfg.Device && (deleting || editing)
+	editing := copied.Device == c.cfg.Device && e.Agreed != nil && (e.Unsent != nil || len(c.queued[e.key]) > 0)
+	return shown || deleting || editing
 }
 
 // absent describes content that reads will fetch.
@@ -250,7 +241,7 @@ func (c *Core) install(e *file, stored *entry.Stored) {
 			c.retireBytes(e)
 		}
 		if c.retireContent(e); !e.Saved.GetComing() {
-			e.Earlier = append(e.Earlier, e.AsEarlier()...) // Only now: saving an entry drops what it cannot need.
+			e.Earlier = append(e.Earlier, e.keepForFallback()...) // Only now: saving an entry drops what it cannot need.
 		}
 	}
 	if c.invalidate(e, e.Place); !stored.Coming { // A restart may undo that anyway, until it is opened or whole.
@@ -262,16 +253,13 @@ func (c *Core) install(e *file, stored *entry.Stored) {
 	origin := c.intent.Arriving(e.view(), stored)
 	stored.Foreign, stored.BuiltOn, stored.ArrivedNs = origin.Foreign, origin.BuiltOn, origin.ArrivedNs
 	e.Saved, e.Agreed = stored, &entry.Agreed{Parent: revision.Id, Place: e.Place}
-	if e.folder.Unlisted { // This index cannot say what the name had before, so the file never goes back to that.
-		order.NoteOpened(e.Entry, stored)
-	}
 	c.save(e)
 }
 
 // retireBytes runs before sync lets go of the revision that an entry has whole.
 func (c *Core) retireBytes(e *file) {
 	if e.Kind == wire.Kind_FILE && e.LastWhole() != nil && !e.OnlyCopy {
-		if e.LastWhole().Content.GetSize() > wire.MaxSmallBytes && c.backlog.Len() > 1 {
+		if e.LastWhole().Content.GetSize() > wire.MaxSmallBytes && len(c.incoming) > 1 {
 			c.supply.Keep(e.view()) // The other downloads may want it.
 		}
 		c.keepIfTampered(e)

@@ -8,6 +8,7 @@ import (
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 
 	"vouch/internal/device/entry"
+	"vouch/internal/device/report"
 	"vouch/internal/device/seen"
 	"vouch/internal/wire"
 )
@@ -102,7 +103,9 @@ func (c *Core) hidesLostPush(p Process, n *node) bool {
 		copied := c.own(found)
 		lost := !isPacked && copied.ConflictOf == ref.id || isPacked && strings.HasPrefix(c.path(copied), repository+"/refs/heads/")
 		if lost && (copied.Remote == nil || c.workOn(copied.key).Seq != 0) { // The index keeps no author for a settled file.
-			c.health.NotifyOnce(c.path(copied), lostPush)
+			if !slices.Contains(c.notices, report.Problem{Path: c.path(copied), Message: lostPush}) {
+				c.notify(c.path(copied), lostPush)
+			}
 			return true
 		}
 	}

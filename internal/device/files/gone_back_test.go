@@ -272,14 +272,12 @@ func TestASaveOfAnOpenFileShowsOfflineThoughBothDevicesCreatedIt(t *testing.T) {
 	}
 }
 
-// conflictsAfterItsDiskLosesASentSave has an editor read what its own device or a colleague wrote, and save it twice.
-func conflictsAfterItsDiskLosesASentSave(t *testing.T, author string) (conflicts int) {
-	t.Helper()
+func TestAnEditorFollowsItsOwnSaveThatTheDiskLostAfterItWasSent(t *testing.T) {
+	var fault error
 	inBubble(t, func(t *testing.T, s *servers) {
-		a, b, editor := s.join("a"), s.join("b"), newEditor()
-		map[string]*member{"a": a, "b": b}[author].write("doc", "first")
-		time.Sleep(time.Minute)
-		a.as(editor).read("doc")
+		a := s.join("a")
+		editor := newEditor()
+		a.as(editor).write("doc", "first")
 		time.Sleep(time.Minute)
 		a.as(editor).write("doc", "second")
 		time.Sleep(10 * time.Millisecond)
@@ -288,20 +286,9 @@ func conflictsAfterItsDiskLosesASentSave(t *testing.T, author string) (conflicts
 		a.start()
 		a.as(editor).write("doc", "third")
 		a.connect()
-		a.wait()
-		conflicts = len(a.Conflicts())
+		if a.wait(); len(a.Conflicts()) > 0 {
+			fault = errors.New("a needless conflict copy")
+		}
 	})
-	return conflicts
-}
-
-func TestAnEditorFollowsItsOwnSaveThatTheDiskLostAfterItWasSent(t *testing.T) {
-	require.Zero(t, conflictsAfterItsDiskLosesASentSave(t, "a"))
-}
-
-func TestAnEditorFollowsItsOwnSaveOfAColleaguesFileThatTheDiskLost(t *testing.T) {
-	var fault error
-	if conflictsAfterItsDiskLosesASentSave(t, "b") > 0 {
-		fault = errors.New("a needless conflict copy")
-	}
 	known.Fails(t, "a needless conflict copy", fault)
 }

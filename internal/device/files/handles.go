@@ -13,6 +13,7 @@ import (
 	"vouch/internal/device/fetch"
 	"vouch/internal/device/finished"
 	"vouch/internal/device/intent"
+	"vouch/internal/device/report"
 	"vouch/internal/device/vfs"
 	"vouch/internal/wire"
 )
@@ -45,9 +46,8 @@ func (c *Core) Create(p Process, directory Node, name string, flags int, mode fs
 }
 
 func (c *Core) create(p Process, directory Node, name string, flags int, mode fs.FileMode) (Attr, Handle, error) {
-	c.mu.LockEagerly()
+	c.mu.Lock()
 	defer c.unlock()
-	c.intent.BeforeOpen(p, flags, true)
 	name, _ = c.meantBy(p, directory, name)
 	parent, place, err := c.target(directory, name)
 	if err != nil {
@@ -65,7 +65,7 @@ func (c *Core) create(p Process, directory Node, name string, flags int, mode fs
 		}
 		return c.countLookup(n), h, nil // Opening may have ended the transaction that e belongs to.
 	}
-	if c.names.IsFull(parent.folder.shared()) {
+	if parent.folder.full() {
 		return Attr{}, 0, syscall.EDQUOT
 	}
 	// The draft comes first, so that a full disk leaves no name behind.
@@ -90,16 +90,18 @@ func (c *Core) OpenFile(p Process, number Node, flags int) (Handle, error) {
 		return 0, err
 	}
 	defer opened()
-	c.mu.LockEagerly()
+	c.mu.Lock()
 	defer c.unlock()
-	c.intent.BeforeOpen(p, flags, false)
+	if flags&(os.O_WRONLY|os.O_TRUNC) == 0 {
+		c.intent.Inquire(p)
+	}
 	n, err := c.current(number)
 	if err != nil {
 		return 0, err
 	}
 	h, err := c.open(p, n, flags)
-	if err == nil && flags&(os.O_WRONLY|os.O_TRUNC) == 0 && n.version != nil && n.work == nil {
-		c.showing.NoteOpen(c.entryShowing(n).view())
+	if err == nil && flags&(os.O_WRONLY|os.O_TRUNC) == 0 {
+		c.makeArrivalDurable(n)
 	}
 	return h, err
 }
@@ -128,7 +130,7 @@ func (c *Core) open(p Process, n *node, flags int) (Handle, error) {
 		// The handle keeps the node alive while the core is unlocked.
 		c.unlock()
 		err = c.change(c.ctx, p, n, h, truncation(0))
-		c.mu.LockEagerly()
+		c.mu.Lock()
 	} else if err = c.openShown(n); err == nil && h.Access() != os.O_WRONLY {
 		number = c.noteOpen(number, h)
 	}
@@ -183,7 +185,7 @@ func (c *Core) dropHandle(number Handle, verdict finished.Verdict) {
 }
 
 func (c *Core) handle(number Handle) (*handle, error) {
-	c.mu.LockEagerly()
+	c.mu.Lock()
 	defer c.mu.Unlock()
 	if h := c.handles[number]; h != nil {
 		return h, nil
@@ -222,9 +224,11 @@ func (c *Core) read(ctx context.Context, number Handle, data []byte, offset int6
 		var version *content.Version
 		var isHeard bool
 		c.locked(func() {
-			isHeard, ctx = number.IsWatched() || h.HasMisread(), c.patientIfArriving(ctx, n)
+			isHeard = number.IsWatched() || h.HasMisread()
 			if w, err = n.work, c.openBytes(n); w == nil && n.version != nil {
-				version = n.version.Retain()
+				if version = n.version.Retain(); version.Manifest().Partial && c.savedOf(n).GetComing() {
+					ctx = fetch.Patient(ctx)
+				}
 				if e := c.sharedName(n); e != nil && version.Manifest().Partial {
 					c.cfg.Downloads.Fetched(e.folder.Id, e.Remote)
 				}
@@ -246,8 +250,8 @@ func (c *Core) read(ctx context.Context, number Handle, data []byte, offset int6
 			}
 			return count, nil
 		}
-		c.mu.LockEagerly()
-		replaced := w != nil && w != n.work || version != nil && n.version != nil && version != n.version
+		c.mu.Lock()
+		replaced := w != nil && w != n.work
 		if !replaced && ctx.Err() == nil {
 			c.intent.FailRead(&h.Handle, offset, offset+int64(len(data)))
 			c.noteUnavailable(n)
@@ -259,16 +263,9 @@ func (c *Core) read(ctx context.Context, number Handle, data []byte, offset int6
 	}
 }
 
-func (c *Core) patientIfArriving(ctx context.Context, n *node) context.Context {
-	if saved := c.savedOf(n); saved.GetPartial() && c.transfers.IsArriving(c.entryShowing(n).view().Key, saved) {
-		return fetch.Patient(ctx)
-	}
-	return ctx
-}
-
-// noteUnavailable follows a failed read, since many programs go on without a word.
+// noteUnavailable follows a failed read, since many programs go on without a word. The notice lasts while the device is offline.
 func (c *Core) noteUnavailable(n *node) {
 	if e := c.sharedName(n); e != nil && e.Saved.GetPartial() && !c.connected.Load() {
-		c.health.NoteUnavailable(c.path(e))
+		c.notices = report.NoteUnavailable(c.notices, c.path(e))
 	}
 }

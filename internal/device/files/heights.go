@@ -48,7 +48,7 @@ func (c *Core) fits(e *file, levels int) bool {
 			below = max(below, leaver.Levels())
 		}
 	}
-	for _, id := range c.lastParts(nameTable.In(e.folder.shared(), e.id)) {
+	for _, id := range c.lastParts(nameTable.in(e.folder, e.id)) {
 		if stored := c.peek(key{e.folder, id}); stored != nil && stored.Kind != wire.Kind_DIRECTORY && levels > 1 {
 			below = max(below, 1) // A million files must not all be loaded.
 			continue

@@ -1,6 +1,7 @@
 package files
 
 import (
+	"vouch/internal/device/entry"
 	"vouch/internal/device/intent"
 	"vouch/internal/device/order"
 	"vouch/internal/doubt"
@@ -16,7 +17,7 @@ func (c *Core) arrive(p Process, parent *file, place *wire.Place, kind wire.Kind
 	if e == nil {
 		e = c.add(key{parent.folder, c.newID()}, kind)
 	} else if e.isDir() {
-		c.deletions.NoteRemade(e.view())
+		c.noteRemade(e)
 	}
 	if e.Place = place; e.Agreed == nil && c.crossedFrom(e).isPrivate() {
 		e.Ignored = true
@@ -79,7 +80,7 @@ func (c *Core) transfer(from, to *file, judged intent.Placing) {
 		}
 		from.Saved.Doubt = doubt.IfUnread(doubt.OfContent(from.Doubt()), judged.Unread)
 		copies := from.Copies()
-		to.Earlier = append(to.Earlier, to.AsEarlier()...)
+		to.Earlier = append(to.Earlier, to.keepForFallback()...)
 		for _, earlier := range copies[:len(copies)-1] {
 			earlier.Parent = to.Agreed.GetParent() // Its own belongs to another file's chain.
 			to.Earlier = append(to.Earlier, earlier)
@@ -90,4 +91,14 @@ func (c *Core) transfer(from, to *file, judged intent.Placing) {
 	from.Saved, from.Unsent, from.AttributesUnsent = nil, nil, false
 	c.save(from)
 	c.save(to)
+}
+
+// keepForFallback returns the saved content as it should be kept in Earlier.
+func (e *file) keepForFallback() []*entry.Stored {
+	if e.Saved == nil {
+		return nil
+	}
+	old := e.Saved.CloneVT()
+	old.Parent, old.Attributes = e.Agreed.GetParent(), e.Saved.Attributes
+	return []*entry.Stored{old}
 }

@@ -7,7 +7,9 @@ import (
 	"slices"
 
 	"vouch/internal/device/content"
+	"vouch/internal/device/entry"
 	"vouch/internal/device/tree"
+	"vouch/internal/wire"
 )
 
 // These make view a tree.Host.
@@ -53,13 +55,21 @@ func (v view) Review(work func())            { v.c.review(work) }
 func (v view) Afterwards(work func())        { v.c.afterwards(work) }
 func (v view) Revisit(k tree.Key)            { v.c.revisit(v.file(k)) }
 func (v view) Announce()                     { v.c.announceChange() }
-func (v view) WantUpkeep()                   { v.c.attend.Raise() }
+func (v view) WantUpkeep()                   { v.c.attend.raise() }
 func (v view) Notify(path, message string)   { v.c.notify(path, message) }
 
 func (v view) Open(k tree.Key) (*content.Version, error) { return v.c.openSaved(v.file(k)) }
 
+func (v view) PathWithin(f *tree.Folder, place *wire.Place) string {
+	return v.c.pathWithin(ownFolder(f), place, whereabouts)
+}
+
 func (v view) Leavers(directory tree.Key) iter.Seq[uint64] {
 	return maps.Values(ownFolder(directory.Folder).vacated[directory.ID])
+}
+
+func (v view) Skim(f *tree.Folder, skim func(uint64, entry.Plain) bool, visit func(tree.File)) {
+	v.c.skimEntries(ownFolder(f), skim, func(e *file) { visit(e.view()) })
 }
 
 // own undoes file.view.

@@ -22,7 +22,7 @@ type forIntent struct{ view }
 func (c *Core) newIntent() *intent.Judge {
 	return intent.New(intent.Config{
 		Core: forIntent{view{c}}, Rules: c.rules, Aftermath: c.aftermath, Index: c.index,
-		Tables:    intent.Tables{Views: viewTable, HasRun: hasRunTable, Arrived: arrivedTable, Removed: removedTable},
+		Tables:    intent.Tables{Views: tree.Table(viewTable), HasRun: tree.Table(hasRunTable), Arrived: tree.Table(arrivedTable), Removed: tree.Table(removedTable)},
 		Homes:     seenfile.Homes{State: c.cfg.Disk, Memory: c.cfg.Outside, Boot: c.cfg.Boot},
 		Processes: c.cfg.Processes, Self: c.cfg.Self, Device: c.cfg.Device, Clock: c.cfg.Clock, Stopwatch: c.cfg.Stopwatch,
 	})
@@ -50,6 +50,7 @@ func (c *Core) ExpectRestore(folder uint64, ops []*wire.Op) {
 	inChunks(c, ops, func(op *wire.Op) { c.intent.ExpectRestore(folder, op) })
 }
 
+func (v forIntent) Unlocked(work func())             { v.c.unlocked(work) }
 func (v forIntent) EndOfCopy(k tree.Key) []byte      { return v.c.endOfCopy(v.file(k)) }
 func (v forIntent) HasShownFallback(k tree.Key) bool { return v.c.hasShownFallback(v.file(k)) }
 func (v forIntent) UndoDeletion(k tree.Key)          { v.c.undoDeletion(ownKey(k)) }

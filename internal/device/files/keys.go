@@ -4,11 +4,12 @@ import (
 	"iter"
 	"slices"
 
+	"vouch/internal/device/entry"
 	"vouch/internal/device/tree"
 )
 
 // table is a tree.Table. Those of the core's parts are listed here too, so that no two collide.
-type table = tree.Table
+type table tree.Table
 
 const (
 	folderTable    table = 'f' // folder → entry.Folder
@@ -20,7 +21,6 @@ const (
 	nameTable      table = 'n' // folder, directory, cookie, file
 	unsettledTable table = 'u' // folder, file: the entries that recovery looks at
 	queueTable     table = 'q' // folder, position → entry.Queued
-	postponedTable table = '~' // See postponed.Config.
 	linkTable      table = 'l' // folder, link, file
 	blockTable     table = 'b' // folder, start of a large block's hash → file
 	conflictTable  table = 'c' // folder, file
@@ -55,9 +55,17 @@ const (
 	unbrakedTable  table = 'D' // folder → a restore's number, and the time up to which every stop was then over
 	notedTable     table = 'N' // → the serial of the last waiting.Note
 	removedTable   table = 'S' // → held.Removed, as far as version control may bring it back
-	welcomedTable  table = '+' // Set once the servers have listed this device's folders.
 	doubtTable     table = 'd' // Set from the loss of an index until every folder is rebuilt; folder: it has caught up
 )
+
+var present = tree.Present
+
+func (t table) key(parts ...uint64) []byte           { return tree.Table(t).Key(parts...) }
+func (t table) in(f *folder, parts ...uint64) []byte { return tree.Table(t).In(f.shared(), parts...) }
+
+func lastPart(key []byte) uint64      { return tree.LastPart(key) }
+func encodeCount(n uint64) []byte     { return tree.EncodeCount(n) }
+func decodeCount(value []byte) uint64 { return tree.DecodeCount(value) }
 
 // lastParts lists the last part of every key with a prefix.
 func (c *Core) lastParts(prefix []byte) []uint64 {
@@ -67,18 +75,67 @@ func (c *Core) lastParts(prefix []byte) []uint64 {
 func (c *Core) lastPartsFrom(prefix, start []byte) iter.Seq[uint64] {
 	return func(yield func(uint64) bool) {
 		for key := range c.index.From(prefix, start) {
-			if !yield(tree.LastPart(key)) {
+			if !yield(lastPart(key)) {
 				return
 			}
 		}
 	}
 }
 
+func (c *Core) deleteAll(prefix []byte) {
+	var keys [][]byte
+	for key := range c.index.From(prefix, prefix) {
+		keys = append(keys, slices.Clone(key))
+	}
+	for _, key := range keys {
+		c.index.Delete(key)
+	}
+}
+
 func (c *Core) setFlag(key []byte, on bool) {
 	if on {
-		c.index.Put(key, tree.Present)
+		c.index.Put(key, present)
 	} else {
 		c.index.Delete(key)
+	}
+}
+
+const chunk = tree.Chunk
+
+// eachEntry visits a folder's entries, a chunk to each transaction. The core must not be locked.
+func (c *Core) eachEntry(f *folder, visit func(e *file)) {
+	c.skimEntries(f, func(uint64, entry.Plain) bool { return true }, visit)
+}
+
+// eachBusyEntry is eachEntry, but leaves out the plain files.
+func (c *Core) eachBusyEntry(f *folder, visit func(e *file)) {
+	c.skimEntries(f, func(uint64, entry.Plain) bool { return false }, visit)
+}
+
+// skimEntries is eachEntry, but visits a plain file only if skim, which must not change the index, asks for that.
+func (c *Core) skimEntries(f *folder, skim func(id uint64, p entry.Plain) bool, visit func(e *file)) {
+	prefix := entryTable.in(f)
+	for start, more := prefix, true; more; {
+		c.locked(func() {
+			var ids []uint64
+			more = false
+			seen, bytes := 0, 0
+			for key, value := range c.index.From(prefix, start) {
+				if more = len(ids) == chunk || seen == 16*chunk || bytes > maxDecoded; more {
+					start = slices.Clone(key)
+					break
+				}
+				seen++
+				if p, plain := entry.Skim(value); !plain || skim(lastPart(key), p) {
+					ids, bytes = append(ids, lastPart(key)), bytes+len(value)
+				}
+			}
+			for _, id := range ids {
+				if e := c.get(key{f, id}); e != nil {
+					visit(e)
+				}
+			}
+		})
 	}
 }
 

@@ -7,17 +7,17 @@ import (
 	"slices"
 	"time"
 
-	"vouch/internal/device/backlog"
-	"vouch/internal/device/catchup"
 	"vouch/internal/device/entry"
+	"vouch/internal/device/fetch"
 	"vouch/internal/device/purged"
 	"vouch/internal/device/restores"
-	"vouch/internal/device/transfers"
-	"vouch/internal/device/tree"
 	"vouch/internal/wire"
 )
 
-var errOtherHistory = errors.New("the servers have taken up another history than the one that this device followed")
+var (
+	errUnknownFolder = errors.New("this device has no such folder")
+	errOtherHistory  = errors.New("the servers have taken up another history than the one that this device followed")
+)
 
 // Learn applies an update. It skips revisions that it has, and fails if there
 // is a gap or a malformed revision: subscribe again from Subscriptions.
@@ -27,12 +27,12 @@ func (c *Core) Learn(update *wire.Update) error {
 	}
 	c.takePurges(update.Folder, purged.In(update.Revisions))
 	var err error
-	arrived := transfers.NewLearning(update.Blocks)
+	arrived := &learning{inline: fetch.NewInline(update.Blocks)}
 	done := c.expectUpdate(update)
 	c.locked(func() {
 		f := c.folderWithID(update.Folder)
 		if f == nil || f.Cursor == nil {
-			err = catchup.ErrUnknownFolder
+			err = errUnknownFolder
 			return
 		}
 		if restores.SkipsFork(f.shared(), update.Revisions) {
@@ -40,7 +40,7 @@ func (c *Core) Learn(update *wire.Update) error {
 			c.saveFolder(f)
 			return
 		}
-		c.transfers.SetLearning(arrived)
+		c.learning = arrived
 		for _, revision := range update.Revisions {
 			if revision.Seq <= f.Cursor.Seq {
 				continue
@@ -53,9 +53,7 @@ func (c *Core) Learn(update *wire.Update) error {
 			f.noteFork(revision)
 			c.cfg.Observer.Learned(f.Id, revision)
 			c.rebuilder.NotePassed(f.shared().Key(revision.File))
-			if c.takeRemote(f, revision); revision.Device == c.cfg.Device {
-				f.queue.Logged(revision)
-			}
+			c.takeRemote(f, revision)
 		}
 		if !restores.IsAtFork(f.shared()) {
 			c.restores.Confirmed(f.shared())
@@ -63,10 +61,10 @@ func (c *Core) Learn(update *wire.Update) error {
 		c.saveFolder(f)
 		c.finishAnswered(f)
 		c.drain()
-		c.transfers.SetLearning(nil)
+		c.learning = nil
 	})
 	done()
-	c.transfers.DownloadInline(arrived)
+	c.downloadInline(arrived)
 	return err
 }
 
@@ -95,15 +93,15 @@ func (c *Core) takeRemote(f *folder, revision *wire.Revision) {
 		c.queueStep(f, across, step)
 	}
 	c.noteRival(e, revision)
-	c.deletions.WeighAgainstMoves(e.view(), revision)
+	c.weighAgainstMoves(e, revision)
 	e.Remote, e.ConflictOf = revision.CloneVT(), revision.ConflictOf
 	if own := slices.IndexFunc(c.queued[k], func(o *op) bool { return bytes.Equal(o.Op.Id, revision.Id) }); own >= 0 {
 		c.ownSaves.Note(f.Id, revision.Seq, c.queued[k][own].saved)
 		if revision.Origin == nil { // A rewind passes a stop. One may also begin in the same instant.
 			c.stopped.NoteUnbraked(f.shared(), revision.TimeNs-1)
 		}
-	} else if _, behind := c.backlog.Of(k.shared()); !behind {
-		c.backlog.Set(k.shared(), backlog.Arrival{Seq: revision.Seq, Since: time.Now()})
+	} else if _, behind := c.incoming[k]; !behind {
+		c.incoming[k] = arrival{seq: revision.Seq, since: time.Now()}
 	}
 	c.save(e)
 }
@@ -148,7 +146,7 @@ func (c *Core) LearnSnapshot(id uint64, pages func(page []byte) (*wire.SnapshotR
 	var f *folder
 	c.locked(func() { f = c.folderWithID(id) })
 	if f == nil {
-		return catchup.ErrUnknownFolder
+		return errUnknownFolder
 	}
 	first, err := next(nil)
 	if err != nil {
@@ -164,12 +162,12 @@ func (c *Core) LearnSnapshot(id uint64, pages func(page []byte) (*wire.SnapshotR
 	cursor := &wire.Cursor{Seq: first.Cursor.GetSeq(), Revision: bytes.Clone(first.Cursor.GetRevision()), TimeNs: first.Cursor.GetTimeNs()}
 	c.locked(func() {
 		if across.Begin() {
-			c.health.NoteRollback(f.shared())
+			c.noteRollback(f)
 		}
 		c.beginSnapshot(f, cursor, across.Diverged)
 	})
 	defer c.locked(func() {
-		c.showing.CountSnapshot(f.shared(), -1)
+		c.snapshots[f]--
 		c.announceChange()
 	})
 	if across.Diverged {
@@ -198,16 +196,16 @@ func (c *Core) LearnSnapshot(id uint64, pages func(page []byte) (*wire.SnapshotR
 		return err
 	}
 	var deletions []*wire.Revision
-	c.names.Skim(f.shared(), func(id uint64, _ entry.Plain) bool { return !alive[id] }, func(e tree.File) {
-		if !alive[e.ID] && e.Alive() {
-			deletions = append(deletions, &wire.Revision{Seq: cursor.Seq, Id: e.Remote.Id, File: e.ID, Kind: e.Kind, Place: e.Remote.Place, Deleted: true})
+	c.skimEntries(f, func(id uint64, _ entry.Plain) bool { return !alive[id] }, func(e *file) {
+		if !alive[e.id] && e.Alive() {
+			deletions = append(deletions, &wire.Revision{Seq: cursor.Seq, Id: e.Remote.Id, File: e.id, Kind: e.Kind, Place: e.Remote.Place, Deleted: true})
 		}
 	})
 	if err := take(across.End(deletions)); err != nil {
 		return err
 	}
 	c.locked(func() {
-		f.Cursor, f.Forks, f.Taking, f.RolledBack, f.Unlisted = cursor, first.Forks, nil, false, false
+		f.Cursor, f.Forks, f.Taking, f.RolledBack = cursor, first.Forks, nil, false
 		c.saveFolder(f)
 		c.restores.Confirmed(f.shared())
 		if across.Diverged {
@@ -216,9 +214,9 @@ func (c *Core) LearnSnapshot(id uint64, pages func(page []byte) (*wire.SnapshotR
 		}
 		c.cfg.Observer.Snapshotted(f.Id, cursor)
 		c.finishAnswered(f)
-		c.backlog.Wake(f.shared().Key(wholeSnapshot))
+		c.wakeBlocked(key{f, wholeSnapshot})
 		c.rules.Retry()
-		c.attend.Raise()
+		c.attend.raise()
 	})
 	return nil
 }
@@ -226,7 +224,7 @@ func (c *Core) LearnSnapshot(id uint64, pages func(page []byte) (*wire.SnapshotR
 // beginSnapshot drops the cursor, so that a snapshot which is cut short is taken again.
 func (c *Core) beginSnapshot(f *folder, at *wire.Cursor, diverged bool) {
 	c.outbox.AskAgain(f.queue)
-	c.showing.CountSnapshot(f.shared(), 1)
+	c.snapshots[f]++
 	f.queue.Held = f.queue.Held || diverged
 	f.Cursor, f.Taking, f.RolledBack = nil, at, diverged
 	c.rebuilder.ForgetPassed(f.shared())

@@ -7,7 +7,6 @@ import (
 
 	"vouch/internal/device/entry"
 	"vouch/internal/device/journals"
-	"vouch/internal/device/names"
 	"vouch/internal/device/order"
 	"vouch/internal/device/tree"
 	"vouch/internal/doubt"
@@ -55,17 +54,16 @@ type ledger struct {
 	loaded  map[key]*file // Outlives the transaction, as a cache.
 	decoded int           // Bytes that have gone into it, or more.
 	piledUp *atomic.Bool
-	misses  names.Misses
 	dirty   []*file
-	todo    []*file                     // Entries that may have something to publish or follow.
-	again   []*file                     // To revisit once the entry in hand is off that list.
-	handed  map[tree.Spot]*entry.Stored // See handOver. It lasts until the todo list is empty.
-	staging *file                       // The directory whose rename waits for its files to be queued.
-	pending []func()                    // To run once the core is unlocked.
+	todo    []*file                // Entries that may have something to publish or follow.
+	again   []*file                // To revisit once the entry in hand is off that list.
+	handed  map[spot]*entry.Stored // See handOver. It lasts until the todo list is empty.
+	staging *file                  // The directory whose rename waits for its files to be queued.
+	pending []func()               // To run once the core is unlocked.
 }
 
-// maxLoaded entries are kept decoded: enough for a commit and its directories.
-const maxLoaded = 2 * wire.MaxCommitOps
+// maxLoaded entries are kept decoded: enough for a commit and its directories. One of a huge file takes megabytes.
+const maxLoaded, maxDecoded = 2 * wire.MaxCommitOps, 16 << 20
 
 // maxPiled is when a write waits for its file's earlier saves to be applied. Until then each save stores them all again.
 const maxPiled = 2 << 20
@@ -76,7 +74,7 @@ func newLedger() ledger {
 
 // peek returns an entry as of the last transaction, or nil.
 func (c *Core) peek(k key) *entry.Entry {
-	value := c.index.Get(entryTable.In(k.folder.shared(), k.id))
+	value := c.index.Get(entryTable.in(k.folder, k.id))
 	if value == nil {
 		return nil
 	}
@@ -119,7 +117,7 @@ func (c *Core) add(k key, kind wire.Kind) *file {
 func (c *Core) save(e *file) {
 	c.watchers.Saved(e.view())
 	if !e.listed.EqualVT(e.Place) {
-		c.deletions.NoteDeparture(e.view())
+		c.noteDeparture(e)
 		c.relist(e)
 	}
 	var vacated *wire.Place
@@ -131,7 +129,7 @@ func (c *Core) save(e *file) {
 		e.vacated = vacated
 	}
 	if claimed := entry.ClaimOf(e.Entry); !e.claimed.EqualVT(claimed) {
-		c.backlog.NoteClaim(e.shared(), e.claimed, claimed)
+		c.noteClaim(e.key, e.claimed, claimed)
 		e.claimed = claimed
 	}
 	order.Review(e.Entry)
@@ -144,7 +142,7 @@ func (c *Core) save(e *file) {
 	}
 	c.saveQuietly(e)
 	c.revisit(e)
-	c.backlog.Wake(e.shared())
+	c.wakeBlocked(e.key)
 }
 
 // saveQuietly is save for a change that sync takes no interest in.
@@ -180,15 +178,14 @@ func (c *Core) unlock() {
 	c.space.EndTransaction()
 	c.dirty = nil
 	c.watchers.EndTransaction()
-	c.intent.Looks.EndTransaction()
-	if len(c.loaded) > maxLoaded || c.decoded > tree.MaxDecoded {
+	if len(c.loaded) > maxLoaded || c.decoded > maxDecoded {
 		c.loaded, c.decoded = map[key]*file{}, 0
 	}
 	changed, pending := c.index.Commit(), c.pending
 	c.pending = nil
 	if changed {
 		c.announceChange()
-		c.unsettled.Raise()
+		c.unsettled.raise()
 	}
 	c.mu.Unlock()
 	if changed {
@@ -229,7 +226,7 @@ func (c *Core) record(e *file) {
 	}
 	forgotten := !e.exists() && e.Agreed == nil && !e.Alive()
 	if forgotten {
-		c.index.Delete(entryTable.In(e.folder.shared(), e.id))
+		c.index.Delete(entryTable.in(e.folder, e.id))
 		c.caughtUp(e)
 		c.releaseTurn(e.folder, e.Turn)
 		e.Turn = 0
@@ -239,20 +236,20 @@ func (c *Core) record(e *file) {
 		if c.decoded += len(value); len(e.Earlier) > 1 && len(value) > maxPiled {
 			c.piledUp.Store(true)
 		}
-		c.index.Put(entryTable.In(e.folder.shared(), e.id), value)
+		c.index.Put(entryTable.in(e.folder, e.id), value)
 	}
 	if is := !forgotten && needsRecovery(e); e.recorded == nil || is != e.unsettled {
 		e.unsettled = is
-		c.setFlag(unsettledTable.In(e.folder.shared(), e.id), is)
+		c.setFlag(unsettledTable.in(e.folder, e.id), is)
 	}
 	e.recorded, e.dirty = e.Outline(), false
 	if is := e.Alive() && doubt.Concerns(e.Remote.Doubt, c.cfg.Device); is || e.doubted {
 		e.doubted = is
-		c.setFlag(markedTable.In(e.folder.shared(), e.id), is)
+		c.setFlag(markedTable.in(e.folder, e.id), is)
 	}
 	if old.Link != e.Link {
-		c.index.Delete(linkTable.In(e.folder.shared(), old.Link, e.id))
-		c.setFlag(linkTable.In(e.folder.shared(), e.Link, e.id), e.Link != 0)
+		c.index.Delete(linkTable.in(e.folder, old.Link, e.id))
+		c.setFlag(linkTable.in(e.folder, e.Link, e.id), e.Link != 0)
 	}
 	if old.Vacated() {
 		c.vacancies++
@@ -269,7 +266,6 @@ func (c *Core) record(e *file) {
 	c.aftermath.Changed(change)
 	c.waiting.Changed(change)
 	c.rules.Changed(change)
-	c.postponed.Changed(change)
 	c.intent.Changed(change)
 	c.journals.Changed(change)
 	c.watchJournal(e, old)
@@ -289,6 +285,6 @@ func needsRecovery(e *file) bool {
 // unlocked ends the transaction, runs work, and begins another.
 func (c *Core) unlocked(work func()) {
 	c.unlock()
-	defer c.mu.LockEagerly()
+	defer c.mu.Lock()
 	work()
 }

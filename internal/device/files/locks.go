@@ -5,8 +5,6 @@ import (
 	"os"
 	"strings"
 
-	"vouch/internal/device/database"
-	"vouch/internal/device/journals"
 	"vouch/internal/device/locks"
 	"vouch/internal/device/report"
 	"vouch/internal/device/rulebook"
@@ -18,7 +16,7 @@ import (
 type forLocks struct{ view }
 
 func (c *Core) newLocks() *locks.Guard {
-	return locks.NewGuard(forLocks{view{c}}, c.index, locks.Tables{Locks: lockTable, Patterns: patternsTable}, c.cfg.Device)
+	return locks.NewGuard(forLocks{view{c}}, c.index, locks.Tables{Locks: tree.Table(lockTable), Patterns: tree.Table(patternsTable)}, c.cfg.Device)
 }
 
 func (v forLocks) ShowLock(k tree.Key) {
@@ -26,6 +24,8 @@ func (v forLocks) ShowLock(k tree.Key) {
 		v.c.cfg.Kernel.InvalidateAttributes(n.id)
 	}
 }
+
+func (v forLocks) Standing(subject locks.File) locks.Standing { return v.c.standing(subject) }
 
 func (v forLocks) ReadSettings(f *tree.Folder, place *wire.Place) ([]byte, *wire.Content, error) {
 	return rulebook.ReadPatterns(v, f, place)
@@ -74,17 +74,3 @@ func opensForWriting(flags int) bool { return flags&(os.O_WRONLY|os.O_RDWR|os.O_
 
 func (c *Core) refuse(f *folder, lock *wire.Lock) error { return c.locks.Refuse(f.shared(), lock) }
 func (c *Core) checkUnlocked(e *file) error             { return c.locks.CheckDeparture(e.view()) }
-
-// Standing implements locks.Files.
-func (c *Core) Standing(subject locks.File) (s locks.Standing) {
-	c.locked(func() { s = c.locks.Standing(subject) })
-	return s
-}
-
-func (v view) IsOpenForWriting(k tree.Key) bool { return v.UseOf(k).Writable }
-func (v view) NeedsJournal(e tree.File) bool    { return v.c.journals.IsHeld(e) }
-func (v view) IsBehind(k tree.Key) bool         { return v.c.backlog.Has(k) }
-
-func (v forLocks) IsInTransaction(e tree.File) bool {
-	return journals.Ask(v.c.journals, e.Folder, e.Place, database.Directory.LiveJournal).Hot()
-}

@@ -6,8 +6,6 @@ import (
 	"syscall"
 
 	"vouch/internal/device/detour"
-	"vouch/internal/device/names"
-	"vouch/internal/device/tree"
 	"vouch/internal/wire"
 )
 
@@ -24,9 +22,8 @@ func (c *Core) LookupAgain(directory Node, name string) (Attr, error) {
 
 // LookupFor is either of those for a program. With isWatched, the core must hear of the next lookup of that name too.
 func (c *Core) LookupFor(p Process, directory Node, name string, again bool) (attr Attr, isWatched bool, err error) {
-	c.mu.LockEagerly()
+	c.mu.Lock()
 	defer c.unlock()
-	c.intent.BeforeLookup(p)
 	if f := c.folderOf(directory); f != nil && f.detours.Follow(p, directory, name) != 0 {
 		n := c.byNumber[f.detours.Follow(p, directory, name)]
 		attr = c.countLookup(n)
@@ -50,7 +47,7 @@ func (c *Core) LookupFor(p Process, directory Node, name string, again bool) (at
 		return attr, true, syscall.EACCES
 	case errors.Is(err, syscall.ENOENT):
 		c.intent.Miss(p, parent.folder.shared(), place)
-		c.showing.MakeNamesDurable(spotOf(parent.folder, place))
+		c.makeNamesDurable(spot{parent.folder, parent.id, name})
 		return attr, true, err
 	case err == nil && attr.Mode.IsRegular():
 		isWatched = c.intent.Find(p, parent.folder.shared(), place, again)
@@ -67,23 +64,23 @@ func (c *Core) LookupFor(p Process, directory Node, name string, again bool) (at
 }
 
 func (c *Core) lookup(directory Node, name string, again bool) (Attr, error) {
-	c.mu.LockEagerly()
+	c.mu.Lock()
 	defer c.unlock()
 	return c.lookupLocked(directory, name, again)
 }
 
 func (c *Core) lookupLocked(directory Node, name string, again bool) (Attr, error) {
 	if directory == Root {
-		f, err := c.showing.KnownFolder(name)
+		f, err := c.knownFolder(name)
 		if err != nil {
 			return Attr{}, err
 		}
-		return c.lookedUp(view{c}.file(f.Root())), nil
+		return c.lookedUp(c.get(f.root())), nil
 	}
 	if again {
 		c.awaitOpenable(directory, name)
 	}
-	c.showing.AwaitNames(c.folderOf(directory).shared())
+	c.awaitNames(c.folderOf(directory))
 	if e := c.fallbackAt(directory, name); e != nil {
 		return c.countLookup(c.fallbackNode(e)), nil
 	}
@@ -109,12 +106,12 @@ func (c *Core) Resolve(path string) (Attr, error) {
 	if path == "" {
 		return c.GetAttr(Root)
 	}
-	c.mu.LockEagerly()
+	c.mu.Lock()
 	defer c.unlock()
 	e, err := c.findKnown(path)
 	if above, name := pathpkg.Split(path); err != nil {
-		directory, _ := names.Find(view{c}, pathpkg.Clean(above))
-		if stuck := c.fallbackIn(c.own(directory), name); stuck != nil {
+		directory, _ := c.find(pathpkg.Clean(above))
+		if stuck := c.fallbackIn(directory, name); stuck != nil {
 			return c.countLookup(c.fallbackNode(stuck)), nil
 		}
 		return Attr{}, err
@@ -130,18 +127,7 @@ func (c *Core) child(directory Node, name string) (*file, error) {
 	if len(name) > wire.MaxNameBytes {
 		return nil, syscall.ENAMETOOLONG
 	}
-	e, err := c.showing.KnownAt(parent.folder.shared(), placeIn(parent.id, name))
-	return c.own(e), err
-}
-
-// NameLike returns a name in a directory that differs from another only in case or composition, and is alike, or nothing.
-func (c *Core) NameLike(directory Node, name string, alike func(a, b string) bool) (like string) {
-	c.locked(func() {
-		if parent, err := c.directory(directory); err == nil {
-			like = string(c.names.Like(parent.folder.shared(), placeIn(parent.id, name), alike).GetPlace().GetName())
-		}
-	})
-	return like
+	return c.knownAt(parent.folder, placeIn(parent.id, name))
 }
 
 // firstCookie leaves the lower ones for "." and "..".
@@ -151,7 +137,7 @@ const firstCookie = 3
 // false. With lookup set, each accepted entry counts one lookup; without, its
 // Attr.Node is zero. add runs with the core locked. There is no "." or "..".
 func (c *Core) ReadDir(directory Node, after uint64, lookup bool, add func(DirEntry) bool) error {
-	c.mu.LockEagerly()
+	c.mu.Lock()
 	defer c.unlock()
 	if err := c.awaitListing(directory); err != nil {
 		return err
@@ -186,23 +172,23 @@ func (c *Core) ReadDir(directory Node, after uint64, lookup bool, add func(DirEn
 	if err != nil || !c.offerFallbacks(parent, after, offerNode) {
 		return err
 	}
-	var unsynced []tree.File
-	for id, cookie := range c.names.ListAfter(parent.shared(), after) {
+	var unsynced []*file
+	for id, cookie := range c.listAfter(parent.key, after) {
 		e := c.get(key{parent.folder, id})
 		if !offer(e, string(e.Place.Name), cookie) {
 			break
 		}
-		if c.showing.AwaitsLook(e.view()) {
-			unsynced = append(unsynced, e.view())
+		if c.awaitsLook(e) {
+			unsynced = append(unsynced, e)
 		}
 	}
-	c.showing.MakeNamesDurable(tree.ListingOf(parent.folder.shared(), parent.id), unsynced...)
+	c.makeNamesDurable(listingOf(parent.folder, parent.id), unsynced...)
 	return nil
 }
 
 // Readlink returns a symbolic link's target.
 func (c *Core) Readlink(number Node) (string, error) {
-	c.mu.LockEagerly()
+	c.mu.Lock()
 	defer c.unlock()
 	n, err := c.node(number)
 	if err != nil {
@@ -212,17 +198,4 @@ func (c *Core) Readlink(number Node) (string, error) {
 		return "", syscall.EINVAL
 	}
 	return string(c.savedOf(n).GetContent().GetLinkTarget()), nil
-}
-
-// awaitListing is awaitNames for a listing, and fails one that could be wrong.
-func (c *Core) awaitListing(directory Node) error {
-	f := c.folderOf(directory)
-	if c.showing.AwaitNames(f.shared()); directory == Root {
-		return c.showing.CheckKnown(nil, tree.Spot{})
-	}
-	e, err := c.directory(directory)
-	if err != nil {
-		return err
-	}
-	return c.showing.CheckKnown(f.shared(), tree.ListingOf(f.shared(), e.id))
 }

@@ -13,7 +13,7 @@ func (c *Core) DecodedHashBytes() (bytes int) {
 // EarlierSaves counts what a file keeps until its last save is applied.
 func (c *Core) EarlierSaves(path string) (count int) {
 	c.locked(func() {
-		e, _ := c.findKnown(path)
+		e, _ := c.find(path)
 		count = len(e.Earlier)
 	})
 	return count

@@ -46,7 +46,7 @@ func TestNoSaveBeginsOnceTheQueueHasAllItsMemory(t *testing.T) {
 		a := s.join("a")
 		a.write("note", "kept")
 		a.stop()
-		a.memory = 3 * megabyte / 2
+		a.memory = 8 * megabyte
 		a.start()
 		a.open("image", overwrite).seek(32 << 30).write("end").close()
 		edits := 0

@@ -14,11 +14,23 @@ import (
 type forMirror struct{ view }
 
 func (c *Core) newMirror() *mirror.Mirror {
-	return mirror.New(mirror.Config{Core: forMirror{view{c}}, Disk: c.cfg.Disk, Index: c.index, Store: c.store, Quarantine: c.quarantine, Marks: mirrorTable})
+	return mirror.New(mirror.Config{Core: forMirror{view{c}}, Disk: c.cfg.Disk, Index: c.index, Store: c.store, Quarantine: c.quarantine, Marks: tree.Table(mirrorTable)})
 }
 
-func (v view) WantRound()      { v.c.unsettled.Raise() }
-func (v forMirror) WantRetry() { v.c.attend.Raise() }
+func (v view) WantRound()      { v.c.unsettled.raise() }
+func (v forMirror) WantRetry() { v.c.attend.raise() }
+
+func (v forMirror) NoteRelinked(path string) {
+	v.c.repaired++
+	v.c.noteIncident(path, verdict.Missing)
+}
+
+func (v forMirror) NoteStray(path string, inPlace bool) {
+	if v.c.strays++; inPlace {
+		v.c.repaired++
+	}
+	v.c.noteIncident(path, verdict.OfFound(verdict.Found{}))
+}
 
 // keepIfTampered runs before sync replaces or removes a file. If someone edited it
 // behind the mount, that is somebody's work, and nothing would read it again. The
@@ -37,8 +49,3 @@ func (c *Core) keepIfTampered(e *file) {
 		c.errands.Add(&errand.Errand{Aside: &entry.Aside{Path: c.path(e), Reason: reason}, Version: version, IfDamaged: true})
 	}
 }
-
-func (v view) Relink(e tree.File) { v.c.mirror.Mark(e.Folder, e.Place, false) }
-
-func (v forMirror) NoteRelinked(path string)            { v.c.health.NoteRelinked(path) }
-func (v forMirror) NoteStray(path string, inPlace bool) { v.c.health.NoteStray(path, inPlace) }

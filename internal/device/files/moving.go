@@ -23,7 +23,7 @@ type forMoves struct{ view }
 
 func (c *Core) moves() moving.Moves {
 	return moving.Moves{
-		Core: forMoves{view{c}}, Index: c.index, Table: movingTable, Ended: movedTable,
+		Core: forMoves{view{c}}, Index: c.index, Table: tree.Table(movingTable), Ended: tree.Table(movedTable),
 		Device: c.cfg.Device, Clock: c.cfg.Clock, Stopwatch: c.cfg.Stopwatch,
 	}
 }
@@ -31,8 +31,9 @@ func (c *Core) moves() moving.Moves {
 func (v forMoves) State(f *tree.Folder) *moving.Folder { return &ownFolder(f).moves }
 func (v forMoves) Original(k tree.Key) tree.File       { return v.c.crossedFrom(v.file(k)).view() }
 func (v forMoves) IsRuledOut(k tree.Key) bool          { return v.c.rules.IsRuledOut(v.Get(k)) }
+func (v forMoves) HasOps(f *tree.Folder) bool          { return len(ownFolder(f).queue.Ops) > 0 }
 func (v forMoves) IsInDoubt(f *tree.Folder) bool       { return f.Member && ownFolder(f).queue.Held }
-func (v forMoves) WantReview()                         { v.c.attend.Raise() }
+func (v forMoves) WantReview()                         { v.c.attend.raise() }
 
 func (v forMoves) WasDeletedHere(k tree.Key) bool {
 	_, was := v.c.workOn(ownKey(k)).Ops.Last(wire.Op_DELETE)
@@ -79,7 +80,7 @@ func (v forMoves) Abandon(k tree.Key) {
 // TakeBack takes the deletions of the directories above too. One whose name is needed becomes a move.
 func (v forMoves) TakeBack(shared *tree.Folder) {
 	c, f := v.c, ownFolder(shared)
-	uses, kept := map[tree.Spot]int{}, map[uint64]bool{}
+	uses, kept := map[spot]int{}, map[uint64]bool{}
 	for _, o := range f.unsent() {
 		uses[spotOf(f, o.Op.Place)]++
 	}
@@ -97,8 +98,8 @@ func (v forMoves) TakeBack(shared *tree.Folder) {
 		e.Agreed = &entry.Agreed{Parent: o.Op.Parent, Place: o.Op.Place}
 		if isNeeded(o.Op.Place) {
 			e.Agreed = &entry.Agreed{Parent: o.Op.Id, Place: moving.Aside(o.Op.Place, isNeeded)}
-			c.deletions.Forget(o.view())
 			c.changeOp(o, func() { o.Op.Verb, o.Op.Place, o.Op.Job, o.Op.Remade = wire.Op_MOVE, e.Agreed.Place, 0, 0 })
+			delete(c.deletions, at)
 			c.outbox.Offer(o)
 		} else {
 			c.drop(o)

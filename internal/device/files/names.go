@@ -30,12 +30,18 @@ func (c *Core) target(directory Node, name string) (*file, *wire.Place, error) {
 	return parent, place, err
 }
 
+// MaxNames is how many files, directories and links a folder may have. A device
+// refuses to make more, but takes in all that others made at the same time.
+const MaxNames = 2_000_000
+
+func (f *folder) full() bool { return f.names >= MaxNames }
+
 // freeTarget is target for a name that must not exist yet.
 func (c *Core) freeTarget(directory Node, name string) (*file, *wire.Place, error) {
 	parent, place, err := c.target(directory, name)
 	if err == nil && c.at(parent.folder, place) != nil {
 		err = syscall.EEXIST
-	} else if err == nil && c.names.IsFull(parent.folder.shared()) {
+	} else if err == nil && parent.folder.full() {
 		err = syscall.EDQUOT
 	}
 	return parent, place, err
@@ -59,7 +65,7 @@ func (c *Core) Symlink(directory Node, name, target string) (Attr, error) {
 
 // makeWhole makes something that is complete at once, and so needs no draft.
 func (c *Core) makeWhole(directory Node, name string, kind wire.Kind, mode fs.FileMode, content *wire.Content) (Attr, error) {
-	c.mu.LockEagerly()
+	c.mu.Lock()
 	defer c.unlock()
 	parent, place, err := c.freeTarget(directory, name)
 	if err != nil {
@@ -80,9 +86,8 @@ func (c *Core) newAttributes(mode fs.FileMode) *wire.Attributes {
 // Link gives an inode another name. Here the names share every change. Other
 // devices get each as a file of its own.
 func (c *Core) Link(p Process, number, directory Node, name string) (Attr, error) {
-	c.mu.LockEagerly()
+	c.mu.Lock()
 	defer c.unlock()
-	c.intent.BeforeCall(p)
 	stumps := c.stumpsInLink(number, directory, name)
 	n, err := c.current(number)
 	if err != nil {
@@ -124,7 +129,7 @@ func (c *Core) link(n *node, source, e *file, judged intent.Placing) {
 	n.names = append(n.names, e.id)
 	c.byEntry[e.key] = n
 	if source.Saved != nil {
-		e.Earlier = append(e.Earlier, e.AsEarlier()...)
+		e.Earlier = append(e.Earlier, e.keepForFallback()...)
 		saved := source.Saved.CloneVT()
 		saved.Beginning, saved.Doubt = isBeginning(source), doubt.IfUnread(doubt.OfContent(source.Doubt()), judged.Unread)
 		c.noteSaveBy(judged.Program, e, saved, c.newOpID(), judged.StaleParent, nil)

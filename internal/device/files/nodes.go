@@ -84,7 +84,7 @@ func (c *Core) nodeOf(e *file) *node {
 	n := &node{id: c.lastNode, folder: e.folder, kind: e.Kind, inode: e.inode(), names: []uint64{e.id}}
 	n.lineage = Lineage(cmp.Or(e.Lineage, n.inode))
 	if e.Link != 0 {
-		for _, id := range c.lastParts(linkTable.In(e.folder.shared(), e.Link)) {
+		for _, id := range c.lastParts(linkTable.in(e.folder, e.Link)) {
 			if id != e.id && c.get(key{e.folder, id}).Link == e.Link {
 				n.names = append(n.names, id)
 			}
@@ -176,7 +176,7 @@ func (c *Core) linger(e *file) {
 		return // No time ends it.
 	}
 	if c.lingering = append(c.lingering, n); len(c.lingering) == 1 {
-		c.attend.Raise()
+		c.attend.raise()
 	}
 }
 
@@ -215,7 +215,7 @@ func (c *Core) letGo(n *node) {
 		return
 	}
 	if n.orphan != nil && (n.version != nil || n.work != nil) {
-		c.unsettled.Raise() // Its body may be waiting to go.
+		c.unsettled.raise() // Its body may be waiting to go.
 	}
 	if n.version != nil {
 		n.version.Close()
@@ -277,7 +277,7 @@ func (c *Core) countLookup(n *node) Attr {
 	n.lookups++
 	n.lookedUp = time.Now()
 	attr := c.attrOf(n)
-	attr.Unsynced = c.showing.AwaitsLook(c.entryOf(n).view())
+	attr.Unsynced = c.awaitsLook(c.entryOf(n))
 	return attr
 }
 

@@ -8,9 +8,7 @@ import (
 
 	"vouch/internal/device/content"
 	"vouch/internal/device/entry"
-	"vouch/internal/device/order"
 	"vouch/internal/device/outbox"
-	"vouch/internal/device/postponed"
 	"vouch/internal/device/rounds"
 	"vouch/internal/device/settle"
 	"vouch/internal/device/tree"
@@ -41,9 +39,11 @@ func (o *op) key() key { return key{o.folder, o.Entry} }
 
 type outgoing struct {
 	outbox          *outbox.Outbox[*op]
-	postponed       *postponed.Saves
 	due             settle.Waits[key]
 	queued          map[key][]*op
+	deletions       map[spot]*op              // The last queued one of each name.
+	deletedAfter    map[key]uint64            // See noteDeparture.
+	overwrites      map[string]*wire.Revision // Each other device's last, while anything is queued here.
 	borrowers       map[uint64][]*op
 	uncompacted     map[*folder]uint64 // The position of the last op that unqueueSaves has dropped.
 	lastPosition    uint64
@@ -56,7 +56,8 @@ func newOutgoing() outgoing {
 	return outgoing{
 		vacancies: 1, // The last run may have left some unsynced.
 		due:       settle.Waits[key]{}, queued: map[key][]*op{}, borrowers: map[uint64][]*op{},
-		outbox: outbox.New[*op](), uncompacted: map[*folder]uint64{},
+		outbox: outbox.New[*op](), deletedAfter: map[key]uint64{}, deletions: map[spot]*op{},
+		overwrites: map[string]*wire.Revision{}, uncompacted: map[*folder]uint64{},
 	}
 }
 
@@ -64,7 +65,7 @@ func newOutgoing() outgoing {
 func (c *Core) push(f *folder, queued *entry.Queued, turn uint64) {
 	position := c.nextTurn()
 	if turn != 0 {
-		if kept, fits := c.positionIn(f, turn, queued); fits {
+		if kept, fits := f.queue.PositionIn(turn, queued); fits {
 			position = kept
 		}
 	}
@@ -85,21 +86,8 @@ func (c *Core) push(f *folder, queued *entry.Queued, turn uint64) {
 	c.admit(o)
 }
 
-// positionIn searches past a turn only if the op could depend on one there.
-func (c *Core) positionIn(f *folder, turn uint64, queued *entry.Queued) (uint64, bool) {
-	next, ops := order.After(turn), f.queue.Ops
-	isLater := func(o *op) bool { return o.Position >= next }
-	if queued.Op.Verb != wire.Op_DELETE && !f.named.IsSince(queued.Op.Place, next) && !slices.ContainsFunc(c.queued[key{f, queued.Entry}], isLater) &&
-		!slices.ContainsFunc(c.queued[key{f, queued.Op.Place.Directory}], func(o *op) bool { return o.Op.Verb == wire.Op_CREATE && isLater(o) }) {
-		ops = ops[:f.opsUpTo(next-1)]
-	}
-	return order.Position(ops, turn, queued, (*op).placed)
-}
-
-func (o *op) placed() order.Placed { return order.Placed{Queued: o.Queued, Position: o.Position} }
-
 func (c *Core) stampOp(o *op) {
-	o.Op.SavedNs, o.Op.SavedAfter, o.Op.ContactNs = c.now(), c.deletions.SeenBy(o.view()), c.cfg.Contact()
+	o.Op.SavedNs, o.Op.SavedAfter, o.Op.ContactNs = c.now(), c.seenBy(o), c.cfg.Contact()
 }
 
 // admit takes in an op that the index has.
@@ -112,10 +100,8 @@ func (c *Core) admit(o *op) {
 	if ahead := c.queued[o.key()]; len(ahead) > 0 {
 		o.Op.Attributes = o.Op.Attributes.SharingXattrs(ahead[len(ahead)-1].Op.Attributes)
 	}
-	c.deletions.NoteQueued(o.view())
-	o.Fold()
+	c.noteRefill(o)
 	o.folder.queue.Push(o)
-	o.folder.named.Note(o.placed())
 	c.queued[o.key()] = append(c.queued[o.key()], o)
 	// After a crash either the index or the store's journal may be the one that knows the hashes.
 	if t := o.tracked; t != nil && (t.Unhashed() != nil || content.Unhashed(o.Op.Content)) {
@@ -132,17 +118,18 @@ func (c *Core) admit(o *op) {
 }
 
 func (c *Core) storeOp(o *op) {
-	o.folder.named.Note(o.placed())
 	value, _ := o.MarshalVT()
-	c.index.Put(queueTable.In(o.folder.shared(), o.Position), value)
+	c.index.Put(queueTable.in(o.folder, o.Position), value)
 }
 
 // drop forgets an op. The caller then compacts the queue.
 func (c *Core) drop(o *op) {
 	o.State = outbox.Gone
-	c.index.Delete(queueTable.In(o.folder.shared(), o.Position))
+	c.index.Delete(queueTable.in(o.folder, o.Position))
 	removeFrom(c.queued, o.key(), o)
-	c.deletions.Forget(o.view())
+	if at := spotOf(o.folder, o.Op.Place); c.deletions[at] == o {
+		delete(c.deletions, at)
+	}
 	c.rounds.Release(o.tracked)
 	if body := o.Bytes.GetBody(); body != 0 {
 		removeFrom(c.borrowers, body, o)
@@ -153,11 +140,11 @@ func (c *Core) drop(o *op) {
 	}
 	if rest := c.queued[o.key()]; len(rest) > 0 {
 		c.passTurn(o, rest[0])
-	} else if c.transfers.IsDamaged(o.key().shared()) {
+	} else if c.damaged[o.key()] != nil {
 		c.retryNow = true
-		c.attend.Raise()
+		c.attend.raise()
 	}
-	c.backlog.Wake(o.key().shared()) // A deletion may have outlived its entry.
+	c.wakeBlocked(o.key()) // A deletion may have outlived its entry.
 	c.outbox.Sendable.Raise()
 }
 

@@ -127,16 +127,16 @@ func (c *Core) giveUp(o *op, reason string) {
 	judged := verdict.OfFound(verdict.Found{Unsaved: true})
 	job := &errand.Errand{Aside: &entry.Aside{Path: path, Reason: string(judged) + ": " + reason}, Version: c.bytesOf(o)}
 	if o.saved.IsZero() && content.Unhashed(o.Op.Content) { // A stale index may lack the hashes under which it was sent.
-		job.UnlessSent = &wire.HistoryRequest{Folder: o.folder.Id, Revision: o.Op.Id, WithPurged: true}
+		job.UnlessSent = &wire.HistoryRequest{Folder: o.folder.Id, Revision: o.Op.Id}
 	}
 	job.Then = func() {
-		if r := job.SentAs; r != nil { // It stays queued until the log brings that, which would otherwise pass for a colleague's.
-			o.State, o.Outcome = outbox.Answered, &wire.Outcome{Op: r.Id, File: r.File, Revision: r.Id, Seq: r.Seq}
-			c.finishAnswered(o.folder)
-			c.outbox.Sendable.Raise()
+		if job.WasSent {
+			c.drop(o)
+			o.folder.queue.Compact(len(o.folder.queue.Ops))
+			c.hashIfNext(o.folder)
 			return
 		}
-		if c.health.NoteIncident(path, judged); job.Version == nil {
+		if c.noteIncident(path, judged); job.Version == nil {
 			c.notify(path, "a save was lost before it could be sent. Check the file, and save it again if need be")
 		}
 		c.offerResave(o)

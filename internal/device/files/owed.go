@@ -1,14 +1,74 @@
 package files
 
-import "vouch/internal/device/transfers"
+import (
+	"encoding/binary"
+	"iter"
 
-// keptForBytes reports whether the deletion of a file, or of a directory above it, waits for an ignored file that is owed its bytes, or for its copy in another folder.
+	"vouch/internal/device/report"
+	"vouch/internal/device/rulebook"
+	"vouch/internal/rpc"
+)
+
+// A file on demand that is moved or linked to an ignored place has its bytes only on the servers, which are
+// about to stop keeping them. So it is fetched, whatever the budget, and the file that it came from is not deleted before that.
+
+func isOwed(e *file) bool { return e.exists() && e.Agreed == nil && e.Ignored && e.Saved.GetPartial() }
+
+// reviewOwed runs whenever an entry that stays here has changed.
+func (c *Core) reviewOwed(e *file) {
+	if e.Saved.GetBody() == 0 {
+		return
+	}
+	row, owed := owedTable.in(e.folder, e.Saved.Body, e.id), isOwed(e)
+	if owed != (c.index.Get(row) != nil) {
+		c.setFlag(row, owed)
+	}
+	if !owed {
+		return
+	}
+	if e.Saved.Coming { // No revision is on its way to this entry.
+		e.Saved.Coming = false
+		c.save(e)
+	}
+	if c.stalled[e.key] == nil {
+		c.want(e.key, e.Saved.Content)
+	}
+}
+
+// owed yields the entries that are still to be fetched: all of a folder's, or those of one body.
+func (c *Core) owed(f *folder, body ...uint64) iter.Seq[*file] {
+	return func(yield func(*file) bool) {
+		prefix := owedTable.in(f, body...)
+		for row := range c.index.From(prefix, prefix) {
+			if e := c.get(key{f, lastPart(row)}); isOwed(e) && e.Saved.Body == binary.BigEndian.Uint64(row[len(row)-16:]) && !yield(e) {
+				return
+			}
+		}
+	}
+}
+
+// resumeOwed runs at the start. Earlier releases kept no list, so it looks at every file that might belong on it.
+func (c *Core) resumeOwed(f *folder) {
+	var listed []*file
+	for e := range c.owed(f) {
+		listed = append(listed, e)
+	}
+	c.deleteAll(owedTable.in(f))
+	for _, e := range listed {
+		c.reviewOwed(e)
+	}
+	if c.space.HasEvicted(f.shared()) {
+		c.review(func() { c.eachBusyEntry(f, c.reviewOwed) })
+	}
+}
+
+// keptForBytes reports whether the deletion of a file, or of a directory above it, waits for such a download, or for its copy in another folder.
 func (c *Core) keptForBytes(e *file) (kept, keepsTurn bool) {
 	owed := c.owedFrom(e)
 	if owed != nil && owed.folder != e.folder {
 		keepsTurn = c.moves().Await(e.view(), owed.shared())
 	} else if owed != nil {
-		c.backlog.WakeOnChange(e.shared(), owed.shared())
+		c.wakeOnChange(e, owed.key)
 	}
 	return owed != nil, keepsTurn
 }
@@ -23,8 +83,8 @@ func (c *Core) awaitsCopy(e *file) bool {
 
 func (c *Core) owedFrom(e *file) *file {
 	if e.Place == nil && e.Saved.GetPartial() {
-		for owed := range c.owed().All(e.folder.shared(), e.Saved.Body) {
-			return c.own(owed)
+		for owed := range c.owed(e.folder, e.Saved.Body) {
+			return owed
 		}
 	}
 	for _, id := range e.folder.vacated[e.id] {
@@ -44,6 +104,34 @@ func (c *Core) owedFrom(e *file) *file {
 	return nil
 }
 
-func (c *Core) owed() transfers.Owed {
-	return transfers.Owed{Set: c.transfers, Index: c.index, Table: owedTable}
+// fetchesOwed reports whether such a download or a move is under way, and so may have a deletion to follow.
+func (c *Core) fetchesOwed() bool {
+	for _, f := range c.all {
+		if c.moves().AreUnderWay(f.shared()) {
+			return true
+		}
+		for e := range c.owed(f) {
+			if c.filling(e.key) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// isGone reports a download that nothing can finish: only history had the bytes, and it has let go of them.
+func (c *Core) isGone(k key) bool {
+	return rpc.CodeOf(c.stalled[k]) == rpc.NotFound && isOwed(c.get(k))
+}
+
+func (c *Core) reportOwed(s *report.Status, f *folder) {
+	count := 0
+	for e := range c.owed(f) {
+		if count++; count > rulebook.MaxListed {
+			break
+		}
+		if !c.isGone(e.key) {
+			s.Add(c.path(e), "it is ignored, but is not yet all on this device. Until it is, others keep the file that it came from")
+		}
+	}
 }

@@ -38,7 +38,6 @@ func (c *Core) tryToPublish(e *file, force bool) (waits bool) {
 	if e == c.staging {
 		return false
 	}
-	c.reviewPlaceholder(e)
 	if c.dropBeginning(e); intent.IsPrivate(e.Unsent.GetParent()) {
 		c.divert(e)
 	}
@@ -62,17 +61,14 @@ func (c *Core) tryToPublish(e *file, force bool) (waits bool) {
 		c.publish(c.parent(e), true)
 	}
 	if e.Agreed == nil {
-		if c.intent.HasUniqueName(e.view()) || !e.isDir() && sharing.Stem(string(e.Place.Name)) != "" {
-			wait = max(wait, timings.Temporary)
-		}
 		if c.reviewSharing(e); e.Ignored {
 			if delete(c.due, e.key); e.Alive() && len(c.queued[e.key]) == 0 {
 				c.rejoin(e)
-			} else if c.rules.IsAboutToJudge(e.shared()) && wait == 0 && verbs[0] == wire.Op_CREATE &&
-				!c.isCompanion(e) && !c.copies.Has(e.inode()) && !c.intent.IsUnheld(e.view()) {
-				c.postponed.Keep(e.view(), c.newOpID(), c.intent.AwaitedJob(e.view()) == nil) // Such a job may delete what it never meant to share.
 			}
 			return c.rules.Delays(e.shared())
+		}
+		if c.intent.HasUniqueName(e.view()) || !e.isDir() && sharing.Stem(string(e.Place.Name)) != "" {
+			wait = max(wait, timings.Temporary)
 		}
 	}
 	if !force && (c.awaitsItsJob(e) || c.copySettles(e) || wait > 0 && !c.hasSettled(e.key, wait)) {
@@ -108,7 +104,7 @@ func (c *Core) detach(e *file) {
 	if twin.Ignored = true; twin.Saved != nil {
 		twin.Saved.WasShared = true
 	}
-	c.owed().Review(twin.view())
+	c.reviewOwed(twin)
 	c.watchNames(twin)
 	for _, child := range children {
 		child.Place = placeIn(twin.id, string(child.Place.Name))
@@ -156,12 +152,6 @@ func (c *Core) enqueue(e *file, verb wire.Op_Verb) {
 	if verb == wire.Op_SET_ATTRIBUTES && c.amend(e) {
 		return
 	}
-	if verb == wire.Op_CREATE {
-		for _, earlier := range c.postponed.Take(e.view()) {
-			c.push(e.folder, earlier, e.Turn)
-			e.Agreed, verb = &entry.Agreed{Parent: earlier.Op.Id, Place: e.Place}, wire.Op_WRITE
-		}
-	}
 	c.intent.Queueing(e.view(), verb)
 	request := &wire.Op{Id: c.newOpID(), Verb: verb, File: e.id, Parent: e.Agreed.GetParent(), Kind: e.Kind, Place: e.Place}
 	queued := &entry.Queued{Op: request, Entry: e.id}
@@ -179,7 +169,7 @@ func (c *Core) enqueue(e *file, verb wire.Op_Verb) {
 		} else if e.StillNeeded {
 			request.Parent = noRevision
 			c.notify(c.pathAt(e.folder, request.Place), undoneArchiving)
-		} else if c.wasCutInMidSave(e) {
+		} else if e.UnsyncedIn != nil && *e.UnsyncedIn != c.cfg.Boot && *e.UnsyncedIn != c.intent.Copiers().Run && c.couldComeBack(e) {
 			request.Parent = noRevision // As if the cut had taken the whole save, and not only its new file.
 		}
 	case wire.Op_MOVE:

@@ -13,7 +13,7 @@ import (
 type forPurges struct{ view }
 
 func (c *Core) purger() purged.Purger {
-	return purged.Purger{Core: forPurges{view{c}}, Index: c.index, Quarantine: c.quarantine, Heard: doubtTable}
+	return purged.Purger{Core: forPurges{view{c}}, Index: c.index, Quarantine: c.quarantine, Heard: tree.Table(doubtTable)}
 }
 
 func (v forPurges) Drop(k tree.Key)      { v.c.dropPurged(v.file(k)) }

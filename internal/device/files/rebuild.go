@@ -22,16 +22,14 @@ type forRebuild struct{ view }
 func (c *Core) newRebuilder(orphanage *rebuild.Orphanage) *rebuild.Rebuilder {
 	return rebuild.New(rebuild.Config{
 		Core: forRebuild{view{c}}, Remote: c.cfg.Remote, Disk: c.cfg.Disk, Index: c.index, Store: c.store, Quarantine: c.quarantine,
-		Tables:    rebuild.Tables{Doubt: doubtTable, Order: orderTable, Unheard: unheardTable},
+		Tables:    rebuild.Tables{Doubt: tree.Table(doubtTable), Order: tree.Table(orderTable), Unheard: tree.Table(unheardTable)},
 		Orphanage: orphanage, Bodies: c.bodies, Mirror: c.mirror, Space: c.space, Rules: c.rules, Purger: c.purger(), Clock: c.cfg.Clock, Logger: c.cfg.Logger,
 	})
 }
 
 func (c *Core) inDoubt() bool { return c.rebuilder.InDoubt() }
 
-func (v view) NoteIncident(path string, judged verdict.Verdict) {
-	v.c.health.NoteIncident(path, judged)
-}
+func (v view) NoteIncident(path string, judged verdict.Verdict) { v.c.noteIncident(path, judged) }
 func (v forRebuild) HasBytes(o tree.Op) bool {
 	return ownOp(o).tracked != nil || o.Bytes.GetBody() != 0
 }
@@ -112,11 +110,11 @@ func (v forRebuild) Rebuilt(shared *tree.Folder, needRepair map[uint64]bool) {
 		c.mirror.Rebuilt(shared)
 		c.outbox.Uploadable.Raise()
 	})
-	c.names.Skim(shared, func(id uint64, _ entry.Plain) bool { return needRepair[id] }, func(e tree.File) {
-		if v.Revisit(e.Key); e.Saved.GetPartial() && c.space.KeepOf(e) != entry.Keep_ON_DEMAND {
+	c.skimEntries(f, func(id uint64, _ entry.Plain) bool { return needRepair[id] }, func(e *file) {
+		if c.revisit(e); e.Saved.GetPartial() && c.keepOf(e) != entry.Keep_ON_DEMAND {
 			c.space.Reconsider()
-		} else if needRepair[e.ID] && e.Saved != nil {
-			c.transfers.NoteDamaged(e, supply.ErrRebuilding)
+		} else if needRepair[e.id] && e.Saved != nil {
+			c.noteDamaged(e, errRebuilding)
 		}
 	})
 }

@@ -12,10 +12,8 @@ import (
 	"vouch/internal/device/held"
 	"vouch/internal/device/index"
 	"vouch/internal/device/intent"
-	"vouch/internal/device/order"
 	"vouch/internal/device/outbox"
 	"vouch/internal/device/patient"
-	"vouch/internal/device/tree"
 	"vouch/internal/device/verdict"
 	"vouch/internal/wire"
 )
@@ -41,7 +39,7 @@ func (c *Core) recover(condition index.Condition, journalIsBehind bool, recovere
 	}
 	r.stale, r.journalIsBehind = condition == index.Stale, journalIsBehind
 	c.mu.Lock()
-	c.showing.RemoveOldMarkers()
+	c.removeOldMarkers()
 	c.owedMarks().Resume()
 	c.loadFolders()
 	if c.rebuilder.Doubts(condition, len(recovered) > 0) {
@@ -49,40 +47,33 @@ func (c *Core) recover(condition index.Condition, journalIsBehind bool, recovere
 			f.Rebuilding = true
 		}
 	}
-	c.showing.Recall(condition != index.Sound)
+	c.loadRecording(condition != index.Sound)
 	for _, f := range c.all {
 		c.saveFolder(f)
 		if r.stale {
-			tree.DeleteAll(c.index, mirrorTable.In(f.shared())) // They were seen to long ago, and the rebuild marks what is wrong now.
+			c.deleteAll(mirrorTable.in(f)) // They were seen to long ago, and the rebuild marks what is wrong now.
 		}
 		c.mirror.Recall(f.shared())
 		c.recallDefeats(f)
 		c.recoverQueue(r, f)
-		c.postponed.Recall(f.shared(), func(id uint64, told *wire.Content) bool { // What a stale index leaves unclaimed, the rebuild judges.
-			return !r.stale && c.claimVersion(r, id, told) && !content.Differ(told, c.rounds.Get(id).Version.Manifest().Content)
-		})
 	}
-	wentBack := c.waiting.Recall(cmp.Or(c.cfg.Lasting, c.cfg.Outside), c.cfg.Boot)
-	if wentBack {
+	if c.waiting.Recall(cmp.Or(c.cfg.Lasting, c.cfg.Outside), c.cfg.Boot) {
 		c.disownQueuedSaves()
 	}
 	r.failure = cmp.Or(r.failure, c.rounds.RecoverStore())
 	c.errands.Recall(func(job *errand.Errand) bool { return c.resumeErrand(r, job) })
-	c.intent.Load(c.inDoubt(), wentBack)
+	c.intent.Load(c.inDoubt())
 	// Nothing may be published or followed until every entry has been seen: one may depend on another.
-	var rules, unsettled, coming []key
+	var unsettled, coming []key
 	for _, f := range c.all {
-		for i, id := range c.lastParts(unsettledTable.In(f.shared())) {
+		for i, id := range c.lastParts(unsettledTable.in(f)) {
 			e := c.get(key{f, id})
-			if isRulesFile(e.Remote.GetPlace()) && !e.Vacated() {
-				rules = append(rules, e.key)
-			}
-			if c.backlog.NoteClaim(e.shared(), nil, e.claimed); e.Place == nil && e.Agreed == nil || lacksOnlyBytes(e) {
+			if c.noteClaim(e.key, nil, e.claimed); e.Place == nil && e.Agreed == nil || lacksOnlyBytes(e) {
 				coming = append(coming, e.key)
 			} else if c.recoverEntry(r, e); needsRecovery(e) {
 				unsettled = append(unsettled, e.key)
 			}
-			if r.failure == nil && i%tree.Chunk == tree.Chunk-1 {
+			if r.failure == nil && i%chunk == chunk-1 {
 				c.postpone()
 				c.unlock()
 				c.mu.Lock()
@@ -93,7 +84,7 @@ func (c *Core) recover(condition index.Condition, journalIsBehind bool, recovere
 		c.mu.Unlock() // The transaction is never recorded, as after a crash.
 		return r.failure
 	}
-	c.showing.DurableOps = c.lastPosition
+	c.durableOps = c.lastPosition
 	c.postpone()
 	c.unlock()
 
@@ -103,14 +94,13 @@ func (c *Core) recover(condition index.Condition, journalIsBehind bool, recovere
 		for i, found := range recovered {
 			if order[found.ID] = i; !r.claimed[uint64(found.ID)] && c.rebuilder.Disclaim(found) {
 				judged := verdict.OfWrite(verdict.Write{})
-				c.health.NoteIncident(found.Name.Path, judged)
+				c.noteIncident(found.Name.Path, judged)
 				c.quarantineDraft(found.Draft, &entry.Aside{Path: found.Name.Path, Reason: string(judged) + ": the device stopped while it was being written"})
 			}
 		}
 		c.rebuilder.NoteOrder()
 		c.rounds.Order(order)
 	})
-	inChunks(c, rules, func(k key) { c.revisit(c.get(k)) }) // New files wait only for rules that are known to be coming.
 	// Sealed ones go first: they have no draft, and judging a database takes in its journals.
 	for _, sealed := range []bool{true, false} {
 		for n, found := range r.drafts {
@@ -119,21 +109,18 @@ func (c *Core) recover(condition index.Condition, journalIsBehind bool, recovere
 			}
 		}
 	}
-	inChunks(c, unsettled, func(k key) {
-		c.undoFirstStep(c.get(k))
-		c.revisit(c.get(k))
-	})
+	inChunks(c, unsettled, func(k key) { c.revisit(c.get(k)) })
 	// Files that have yet to arrive may be a whole folder, and nothing here depends on them.
 	c.locked(func() {
 		for _, f := range c.all {
 			c.resumeRules(f)
-			c.owed().Resume(f.shared())
+			c.resumeOwed(f)
 			c.aftermath.Recall(f.shared())
 		}
 		c.review(func() { inChunks(c, coming, func(k key) { c.revisit(c.get(k)) }) })
 	})
-	c.unsettled.Raise()
-	c.attend.Raise()
+	c.unsettled.raise()
+	c.attend.raise()
 	return nil
 }
 
@@ -216,7 +203,7 @@ func (c *Core) keepRemains(r *recovery, e *file, id uint64) {
 		return
 	}
 	judged := verdict.OfWrite(verdict.Write{})
-	c.health.NoteIncident(c.path(e), judged)
+	c.noteIncident(c.path(e), judged)
 	c.errands.Remember(&errand.Errand{ID: id, Aside: &entry.Aside{Path: c.path(e), Reason: string(judged) + ": the record of what was written did not survive"}})
 }
 
@@ -224,9 +211,9 @@ func (c *Core) keepRemains(r *recovery, e *file, id uint64) {
 // same: it may have been committed, and if not the servers will say so.
 func (c *Core) recoverQueue(r *recovery, f *folder) {
 	var revised []*op
-	prefix := queueTable.In(f.shared())
+	prefix := queueTable.in(f)
 	for k, value := range c.index.From(prefix, prefix) {
-		o := &op{Pending: outbox.Pending{Queued: new(entry.Queued), Position: tree.LastPart(k)}, folder: f}
+		o := &op{Pending: outbox.Pending{Queued: new(entry.Queued), Position: lastPart(k)}, folder: f}
 		_ = o.UnmarshalVT(value) // It passed the index's checksum.
 		c.lastPosition = max(c.lastPosition, o.Position)
 		c.reclaimVersion(r, content.Name{Folder: f.Id, File: o.Entry, Path: c.pathAt(f, o.Op.Place)}, o.Bytes.GetVersion(), o.Op.Content)
@@ -272,7 +259,6 @@ func (c *Core) recoverEntry(r *recovery, e *file) {
 		c.keepIfPrivate(e)
 	}
 	var kept []*entry.Stored
-	wasWhole := e.LastWhole() != nil
 	for _, stored := range e.Copies() {
 		if stored.Fresh {
 			c.reclaimVersion(r, c.nameOf(e), stored.Version, stored.Content)
@@ -293,12 +279,11 @@ func (c *Core) recoverEntry(r *recovery, e *file) {
 				t.Version.Rename(c.nameOf(e))
 			}
 		case stored.Fresh:
-			if c.noteGone(r, e, stored.Version); c.showing.KeepsOnDemand(e.view(), stored) {
-				c.space.NoteStarved()
-			} else if stored.Coming = len(kept) == 0 && !e.folder.Rebuilding && order.MayComeAgain(e.Entry, stored); !stored.Coming {
+			if c.noteGone(r, e, stored.Version); !c.keepsOnDemand(e, stored) {
 				continue
 			}
 			stored.Body, stored.Record, stored.Partial, stored.Version, stored.Fresh = uint64(c.store.NewID()), nil, true, 0, false
+			c.space.NoteStarved()
 		default:
 			c.vouchForBody(r, stored)
 			stored.Version = 0
@@ -309,9 +294,6 @@ func (c *Core) recoverEntry(r *recovery, e *file) {
 		c.fallBack(e, kept)
 	} else if last >= 0 {
 		e.Earlier = kept[:last]
-	}
-	if wasWhole && isComing(e) && e.LastWhole() == nil { // It never goes back to having no name.
-		order.NoteOpened(e.Entry, e.Saved)
 	}
 	if e.Draft != nil {
 		c.claimDraft(r, e)
@@ -364,7 +346,7 @@ func (c *Core) noteGone(r *recovery, e *file, id uint64) {
 			return
 		}
 		judged := verdict.OfWrite(verdict.Write{Finished: found.Marked})
-		c.health.NoteIncident(c.path(e), judged)
+		c.noteIncident(c.path(e), judged)
 		c.quarantineDraft(found.Draft, &entry.Aside{Path: c.path(e), Reason: string(judged) + ": the device stopped before all of it was on the disk"})
 	}
 }
@@ -447,7 +429,6 @@ func (c *Core) recoverDraft(n *node, found *content.Recovered) {
 		case w.Closed:
 			w.Held, w.rewound, finished = cmp.Or(w.Held, "the device stopped before it had learnt how the program writing it ended"), true, true
 		default:
-			w.Truncated = w.Truncated || w.baseSize > 0 && w.draft.Size() == 0 // As by a new file in its place.
 			w.NoteInterrupted(c.journalOf(n, database.Directory.Journal), w.Synced)
 			c.saveWork(n)
 			w.Failure, w.rewound, finished = cmp.Or(w.Held, "the device stopped while it was being written"), true, true

@@ -15,9 +15,8 @@ import (
 func (c *Core) Rename(p Process, from Node, fromName string, to Node, toName string, mode RenameMode) error {
 	c.decideBeforeName(0, from, fromName)
 	c.decideBeforeName(0, to, toName)
-	c.mu.LockEagerly()
+	c.mu.Lock()
 	defer c.unlock()
-	c.intent.BeforeCall(p)
 	if from == Root {
 		return syscall.EPERM
 	}
@@ -150,7 +149,7 @@ func (c *Core) move(p Process, e *file, place *wire.Place) {
 	}
 	judged := m.Place(e.view(), heir.view())
 	if heir != nil {
-		defer c.deletions.PassOn(e.shared())
+		defer c.passOn(e.key)
 		c.keepStranded(heir)
 		if heir.Saved != nil && e.strandsSave() {
 			defer c.undoDeletion(e.key)

@@ -12,7 +12,7 @@ func (c *Core) AllowReopening(number Node) {
 	c.locked(func() {
 		if n, err := c.node(number); err == nil && n.orphan != nil && len(n.handles) > 0 && !n.lingers() {
 			n.lingerUntil, c.lingering = time.Now().Add(lingerTime), append(c.lingering, n)
-			c.attend.Raise()
+			c.attend.raise()
 		}
 	})
 }

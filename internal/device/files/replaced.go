@@ -61,7 +61,7 @@ func (c *Core) showUnderLostName(copied *file, saved *entry.Stored) {
 	} else {
 		c.retireNode(e)
 		c.invalidate(e, e.Place)
-		e.Earlier = append(e.Earlier, e.AsEarlier()...)
+		e.Earlier = append(e.Earlier, e.keepForFallback()...)
 		e.Saved, e.Agreed = shown, &entry.Agreed{Parent: besideCopy, Place: e.Place}
 	}
 	c.save(e)

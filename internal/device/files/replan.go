@@ -5,7 +5,6 @@ import (
 	"context"
 	"slices"
 
-	"vouch/internal/device/catchup"
 	"vouch/internal/device/entry"
 	"vouch/internal/device/outbox"
 	"vouch/internal/device/resend"
@@ -34,7 +33,7 @@ func (o *op) replacesContent() bool { return o.savesContent() || o.Op.Verb == wi
 // withdrawResent takes back the ops that were queued for a history which is now lost as well.
 // Their files stand as they did before that, so the next plan is made from the work itself.
 func (c *Core) withdrawResent(f *folder) error {
-	ctx, cancel := context.WithTimeout(c.ctx, catchup.Patience)
+	ctx, cancel := context.WithTimeout(c.ctx, catchUpPatience)
 	defer cancel()
 	if err := c.await(ctx, func() bool {
 		return !slices.ContainsFunc(f.queue.Front(), func(o *op) bool { return o.Resent != nil && o.State == outbox.Sent })

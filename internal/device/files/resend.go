@@ -51,14 +51,14 @@ func (c *Core) queueFirst(f *folder, across *restores.Crossing, plan resend.Plan
 	f.queue.Ops = nil
 	for _, o := range later {
 		delete(c.queued, o.key())
-		c.deletions.Forget(o.view()) // Earlier work does not refill its name.
+		delete(c.deletions, spotOf(f, o.Op.Place)) // Earlier work does not refill its name.
 	}
 	for _, step := range plan.Steps {
 		c.queueStep(f, across, step)
 	}
 	for _, o := range later {
 		c.changeOp(o, func() { c.requeue(o, across) })
-		c.deletions.NoteQueued(o.view())
+		c.noteRefill(o)
 	}
 	if f.resent = c.lastPosition; len(plan.Steps) > 0 {
 		c.cfg.Logger.Warn("the servers went back to an earlier state, so this device's work since is sent again", "folder", f.Name, "changes", len(plan.Steps))
@@ -68,7 +68,7 @@ func (c *Core) queueFirst(f *folder, across *restores.Crossing, plan resend.Plan
 // requeue moves an op to the end of the queue.
 func (c *Core) requeue(o *op, across *restores.Crossing) {
 	f := o.folder
-	c.index.Delete(queueTable.In(f.shared(), o.Position))
+	c.index.Delete(queueTable.in(f, o.Position))
 	o.Position = c.nextTurn()
 	o.pushed, f.queue.Ops, c.queued[o.key()] = o.Position, append(f.queue.Ops, o), append(c.queued[o.key()], o)
 	if o.Op.Verb == wire.Op_DELETE && o.Op.SavedAfter != 0 {

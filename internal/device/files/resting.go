@@ -8,14 +8,13 @@ import (
 
 	"vouch/internal/device/entry"
 	"vouch/internal/device/outbox"
-	"vouch/internal/device/tree"
 )
 
 // A queue that does not move still takes memory, and its saves can still rot.
 
 // admitSave refuses what would have the client killed for lack of memory, and again at each start.
 func (c *Core) admitSave() error {
-	if c.cfg.QueueMemory > 0 && c.outbox.Weight()+c.postponed.Weight() > c.cfg.QueueMemory {
+	if c.cfg.QueueMemory > 0 && c.outbox.Weight() > c.cfg.QueueMemory {
 		return syscall.ENOSPC
 	}
 	return nil
@@ -24,20 +23,11 @@ func (c *Core) admitSave() error {
 // examineAgain is how long a save that was found sound is trusted, while its file counts as damaged.
 const examineAgain = time.Minute
 
-// ExamineResting has a damaged file's queued save judged at once: by its upload, or as by that if the servers refuse it for now.
-func (v forTransfers) ExamineResting(k tree.Key) {
-	c, e := v.c, v.file(k)
+// examineResting does for a damaged file's save what its upload would, if the servers refuse that for now.
+func (c *Core) examineResting(e *file) {
 	ops := c.queued[e.key]
-	if e.folder.Rebuilding {
-		return
-	} else if e.folder.queue.Deferral.Last() == nil {
-		for _, o := range ops {
-			c.outbox.Hasten(o)
-		}
-		return
-	}
 	i := slices.IndexFunc(ops, func(o *op) bool { return o.Bytes != nil && entry.SameContent(o.Op.Content, e.Saved.Content) })
-	if i < 0 || !ops[i].isResting() || !c.examined[ops[i]].IsZero() {
+	if i < 0 || e.folder.queue.Deferral.Last() == nil || e.folder.Rebuilding || !ops[i].isResting() || !c.examined[ops[i]].IsZero() {
 		return
 	}
 	o, version := ops[i], c.bytesOf(ops[i])

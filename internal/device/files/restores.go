@@ -19,23 +19,21 @@ type forRestores struct{ view }
 func (c *Core) newRestores() *restores.Keeper {
 	return restores.New(restores.Config{
 		Core: forRestores{view{c}}, Remote: c.cfg.Remote, Index: c.index, Store: c.store,
-		Tables: restores.Tables{Work: workTable, Abandoned: abandonedTable, Gap: gapTable, Restore: restoreTable},
+		Tables: restores.Tables{Work: tree.Table(workTable), Abandoned: tree.Table(abandonedTable), Gap: tree.Table(gapTable), Restore: tree.Table(restoreTable)},
 		Device: c.cfg.Device, EnrolledNs: c.cfg.EnrolledNs, Clock: c.cfg.Clock, Progress: c.rebuilder.NoteProgress,
 	})
 }
 
 func (c *Core) workOn(k key) resend.Work { return c.restores.WorkOn(k.shared()) }
 
-func (v view) NamesUnknown(f *tree.Folder) bool { return v.c.showing.NamesUnknown(f) }
-func (v forRestores) IsMoving(k tree.Key) bool  { return v.c.deletions.IsMoving(v.Get(k), nil) }
-func (v view) IsHeld(f *tree.Folder) bool       { return ownFolder(f).queue.Held }
-func (v forRestores) Carry(k tree.Key, by *wire.FirstCommit) {
-	v.c.deletions.MoveIfCarried(v.Get(k), by)
-}
-func (v forRestores) QueueNow() { v.c.publishDue(true) }
+func (v view) NamesUnknown(f *tree.Folder) bool              { return v.c.namesUnknown(ownFolder(f)) }
+func (v forRestores) IsMoving(k tree.Key) bool               { return v.c.isMoving(v.file(k), nil) }
+func (v view) IsHeld(f *tree.Folder) bool                    { return ownFolder(f).queue.Held }
+func (v forRestores) Carry(k tree.Key, by *wire.FirstCommit) { v.c.moveIfCarried(v.file(k), by) }
+func (v forRestores) QueueNow()                              { v.c.publishDue(true) }
 
 func (v forRestores) Claimant(f *tree.Folder, place *wire.Place) uint64 {
-	return v.c.backlog.Claimant(f, place)
+	return v.c.claims[spotOf(ownFolder(f), place)]
 }
 
 func (v forRestores) OpenCopy(k tree.Key, saved *entry.Stored) (*content.Version, bool, error) {
@@ -46,7 +44,8 @@ func (v forRestores) OpenCopy(k tree.Key, saved *entry.Stored) (*content.Version
 func (v forRestores) SetHeld(f *tree.Folder, held bool) {
 	queue := ownFolder(f).queue
 	if queue.Held && !held {
-		v.WantSending()
+		v.c.outbox.Sendable.Raise()
+		v.c.outbox.Uploadable.Raise()
 		v.WantUpkeep()
 		v.Announce()
 	}

@@ -1,8 +1,11 @@
 package files
 
 import (
+	"io/fs"
+
 	"vouch/internal/device/anchor"
 	"vouch/internal/device/entry"
+	"vouch/internal/device/outbox"
 	"vouch/internal/device/rounds"
 	"vouch/internal/device/tree"
 )
@@ -13,14 +16,14 @@ type forRounds struct{ view }
 func (c *Core) newRounds(anchored *anchor.Anchor) *rounds.Rounds {
 	return rounds.New(rounds.Config{
 		Core: forRounds{view{c}}, Disk: c.cfg.Disk, Index: c.index, Store: c.store, Anchor: anchored,
-		Bodies: c.bodies, Errands: c.errands, Mirror: c.mirror, Waiting: c.waiting, Wanted: c.unsettled, Logger: c.cfg.Logger,
+		Bodies: c.bodies, Errands: c.errands, Mirror: c.mirror, Waiting: c.waiting, Wanted: outbox.Signal(c.unsettled), Logger: c.cfg.Logger,
 	})
 }
 
-func (v forRounds) HasDamage() bool  { return v.c.transfers.HasDamage() }
+func (v forRounds) HasDamage() bool  { return len(v.c.damaged) > 0 }
 func (v forRounds) WantUploads()     { v.c.outbox.Uploadable.Raise() }
 func (v forRounds) FreeMaps()        { v.c.freeMaps() }
-func (v forRounds) SyncIndex() error { return v.c.showing.SyncIndex() }
+func (v forRounds) SyncIndex() error { return v.c.syncIndex() }
 
 func (v forRounds) WantRetry() {
 	v.c.retryNow = true
@@ -46,5 +49,9 @@ func (v forRounds) EditSaves(k tree.Key, version uint64, edit func(*entry.Stored
 	}
 }
 
-// NoteLacking leaves no file to the mirror: an edit or an arrival could first make its body anew, with only its own blocks.
-func (v forRounds) NoteLacking(k tree.Key) { v.c.transfers.NoteLacking(k) }
+// NoteLacking allows for work in flight, which makes the body anew with only its own blocks before the mirror can miss it.
+func (v forRounds) NoteLacking(shared tree.Key) {
+	if k := ownKey(shared); v.IsQueued(shared) || v.c.index.Get(unsettledTable.in(k.folder, k.id)) != nil {
+		v.c.damaged[k] = fs.ErrNotExist
+	}
+}

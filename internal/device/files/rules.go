@@ -15,7 +15,7 @@ type forRules struct{ view }
 
 func (c *Core) newRules() *rulebook.Book {
 	return rulebook.New(forRules{view{c}}, c.index, rulebook.Tables{
-		Rules: rulesTable, Nested: nestedTable, Former: formerTable, Unshared: unsharedTable, Late: lateTable,
+		Rules: tree.Table(rulesTable), Nested: tree.Table(nestedTable), Former: tree.Table(formerTable), Unshared: tree.Table(unsharedTable), Late: tree.Table(lateTable),
 	}, c.cfg.Stopwatch)
 }
 
@@ -23,7 +23,8 @@ func (c *Core) newRules() *rulebook.Book {
 func (c *Core) Ignored(path string) ([]report.Ignored, error) { return c.rules.Ignored(path) }
 
 func (c *Core) resumeRules(f *folder) {
-	for _, id := range c.lastParts(oddNameTable.In(f.shared())) { // Earlier releases listed a subdirectory's rules there, and never read them.
+	f.wasAway = true
+	for _, id := range c.lastParts(oddNameTable.in(f)) { // Earlier releases listed a subdirectory's rules there, and never read them.
 		if place := c.peek(key{f, id}).GetPlace(); rulebook.IsFileAt(place) {
 			c.rules.Add(f.shared().Key(place.Directory))
 		}
@@ -33,12 +34,12 @@ func (c *Core) resumeRules(f *folder) {
 
 func (v forRules) AwaitsRevision(shared *tree.Folder, place *wire.Place) bool {
 	c, f := v.c, ownFolder(shared)
-	k := key{f, c.backlog.Claimant(f.shared(), place)}
+	k := key{f, c.claims[spotOf(f, place)]}
 	if k.id == 0 {
 		k.id = rulebook.SavedAt(v, shared, place).ID
 	}
-	_, coming := c.backlog.Of(k.shared())
-	return c.showing.NamesUnknown(f.shared()) || coming && len(c.queued[k]) == 0 && !c.backlog.Excused(k.shared())
+	_, coming := c.incoming[k]
+	return c.namesUnknown(f) || coming && len(c.queued[k]) == 0 && !c.excused(k)
 }
 
 func (v forRules) DraftOf(k tree.Key) (*content.Draft, uint64) {
@@ -56,7 +57,7 @@ func (v forRules) Unqueue(f *tree.Folder, ids map[uint64]bool, matches func(tree
 
 func (v forRules) GiveUpTurn(k tree.Key) {
 	v.c.setTurn(v.file(k), 0)
-	v.c.backlog.Wake(k)
+	v.c.wakeBlocked(ownKey(k))
 }
 
 func (v forRules) HasUniqueName(e tree.File) bool { return v.c.intent.HasUniqueName(e) }

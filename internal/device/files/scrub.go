@@ -9,7 +9,6 @@ import (
 	"vouch/internal/device/report"
 	"vouch/internal/device/restores"
 	"vouch/internal/device/scrub"
-	"vouch/internal/device/supply"
 	"vouch/internal/device/tree"
 	"vouch/internal/device/verdict"
 )
@@ -18,7 +17,7 @@ import (
 type forScrub struct{ view }
 
 func (c *Core) scrubber() scrub.Scrubber {
-	return scrub.Scrubber{Core: forScrub{view{c}}, Index: c.index, Store: c.store, Progress: scrubTable, Clock: c.cfg.Clock, Logger: c.cfg.Logger}
+	return scrub.Scrubber{Core: forScrub{view{c}}, Index: c.index, Store: c.store, Progress: tree.Table(scrubTable), Clock: c.cfg.Clock, Logger: c.cfg.Logger}
 }
 
 // Scrub checks every stored file against its record, past the page cache, and repairs.
@@ -29,19 +28,17 @@ func (c *Core) Scrub(ctx context.Context, progress report.Progress) (report.Scru
 	var doubtful bool
 	var repaired, strays int
 	var total int64
-	c.locked(func() {
-		doubtful, repaired, strays, total = c.inDoubt(), c.health.Repaired, c.health.Strays, c.space.WholeBytes()
-	})
+	c.locked(func() { doubtful, repaired, strays, total = c.inDoubt(), c.repaired, c.strays, c.space.WholeBytes() })
 	if doubtful {
-		return report.Scrub{Damaged: []report.Problem{}}, fmt.Errorf("%w, which needs a connection to the servers", supply.ErrRebuilding)
+		return report.Scrub{Damaged: []report.Problem{}}, fmt.Errorf("%w, which needs a connection to the servers", errRebuilding)
 	}
 	// Links come first: one of them may be all that is left of a body.
 	err := c.auditMirror()
 	found := c.scrubber().Now(ctx, progress, total)
-	c.locked(c.health.HearDamage)
+	c.locked(c.hearDamage)
 	err = errors.Join(err, ctx.Err(), c.errands.Run(), c.finishScrub())
 	c.locked(func() {
-		found.Repaired, found.Strays, err = c.health.Repaired-repaired, c.health.Strays-strays, errors.Join(err, c.mirror.Err())
+		found.Repaired, found.Strays, err = c.repaired-repaired, c.strays-strays, errors.Join(err, c.mirror.Err())
 	})
 	return found, err
 }
@@ -71,6 +68,12 @@ func (v view) OpenWhole(k tree.Key) *content.Version { return v.c.openWhole(v.fi
 func (v forScrub) OpenSaved(k tree.Key) *content.Version {
 	version, _ := v.c.openSaved(v.file(k))
 	return version
+}
+
+func (v forScrub) NoteSound(k tree.Key, version *content.Version) {
+	if e := v.file(k); v.c.damaged[e.key] != nil {
+		v.c.mended(e, version)
+	}
 }
 
 // CheckHeld checks a held draft. One whose own pages have rotted could never be accepted, so it is lost.
@@ -109,5 +112,3 @@ func (v forScrub) BeginPass() {
 	v.c.moves().ForgetEnded(v.c.cfg.Clock().Add(-restores.WorkMemory))
 	v.c.restores.ForgetOld()
 }
-
-func (v forScrub) NoteSound(k tree.Key, found *content.Version) { v.c.transfers.NoteSound(k, found) }

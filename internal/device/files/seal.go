@@ -28,7 +28,7 @@ func (c *Core) conclude(n *node, accepted bool) error {
 
 // concludeAlone is for a caller that has locked n.writing.
 func (c *Core) concludeAlone(n *node, accepted bool) error {
-	c.mu.LockEagerly()
+	c.mu.Lock()
 	defer c.unlock()
 	defer c.letGo(n)
 	w := n.work
@@ -46,7 +46,7 @@ func (c *Core) concludeAlone(n *node, accepted bool) error {
 	c.keepMisgivings(n, w.Marks.With(""))
 	c.unlock()
 	version, err := w.draft.Seal()
-	c.mu.LockEagerly()
+	c.mu.Lock()
 	if w.Ending = false; err == nil {
 		c.finishSave(n, version)
 	} else {
@@ -85,7 +85,6 @@ func (c *Core) judge(n *node) bool {
 		return false
 	}
 	c.intent.Hold(n, reason)
-	w.Turn = 0 // It holds up nothing, and counts as saved when it is accepted.
 	c.saveWork(n)
 	c.review(func() { c.syncHeld(n, w) })
 	return false
@@ -118,7 +117,7 @@ func (c *Core) finishSave(n *node, version *content.Version) {
 		if i > 0 {
 			op, parent = c.newOpID(), c.intent.ParentForLink(&w.Draft, e.view())
 		}
-		e.Earlier = append(e.Earlier, e.AsEarlier()...)
+		e.Earlier = append(e.Earlier, e.keepForFallback()...)
 		if stored.Partial && (!e.Saved.GetPartial() || e.Saved.Coming) { // Its base was still coming, or was filled in after the draft began.
 			c.want(e.key, stored.Content)
 			c.space.NoteStarved()
@@ -135,10 +134,8 @@ func (c *Core) finishSave(n *node, version *content.Version) {
 		if w.Appended {
 			c.markDoubt(e, doubt.Resumed)
 		}
-		if c.setTurn(e, w.Turn); stored.Content.GetSize() == 0 && !settle.IsTemporary(string(e.Place.Name)) {
-			step := c.intent.StepOfEmpty(e.view(), &w.Draft)
-			e.Saved.Placeholder = step == settle.Claim
-			c.noteStep(e, w.Author, settle.Evidence{Step: step})
+		if c.setTurn(e, w.turn); stored.Content.GetSize() == 0 && !settle.IsTemporary(string(e.Place.Name)) {
+			c.noteStep(e, w.Author, settle.Evidence{Step: c.intent.StepOfEmpty(e.view(), &w.Draft)})
 		}
 	}
 	c.intent.MarkSave(n, &w.Draft)
@@ -183,7 +180,7 @@ func (c *Core) setAside(n *node, judged verdict.Verdict, reason string) {
 	if judged == verdict.Held {
 		aside.Reason = "discarded: it was held because " + reason
 	} else if n.work.Failure != "" || n.work.Ended.Outcome != finished.Cut { // A killed program says nothing of the device.
-		c.health.NoteIncident(aside.Path, judged)
+		c.noteIncident(aside.Path, judged)
 	}
 	e := entries[0]
 	keepsLog := judged != verdict.Held && e.Saved != nil && n.work.Recovery != entry.Recovery_UNRECOVERABLE && ask(c, e.folder, e.Place, database.Directory.IsFirstLog)

@@ -3,7 +3,6 @@ package files
 import (
 	"slices"
 
-	"vouch/internal/device/content"
 	"vouch/internal/device/entry"
 	"vouch/internal/device/restores"
 	"vouch/internal/device/space"
@@ -17,7 +16,7 @@ type forSpace struct{ view }
 func (c *Core) newSpace() *space.Keeper {
 	return space.New(space.Config{
 		Core: forSpace{view{c}}, Disk: c.cfg.Disk, Index: c.index, Store: c.store, Clock: c.cfg.Clock, Budget: c.cfg.Budget,
-		Tables: space.Tables{Stored: storedTable, Cached: cachedTable, Starved: starvedTable, Evicted: evictedTable},
+		Tables: space.Tables{Stored: tree.Table(storedTable), Cached: tree.Table(cachedTable), Starved: tree.Table(starvedTable), Evicted: tree.Table(evictedTable)},
 	})
 }
 
@@ -26,13 +25,22 @@ func (c *Core) spaceLoop() {
 	c.space.Run(c.ctx)
 }
 
-func (v forSpace) Download(e tree.File)                  { v.c.want(ownKey(e.Key), e.Saved.Content) }
-func (v forSpace) ForgetFailure(k tree.Key)              { v.c.transfers.ForgetFailure(k) }
-func (v forSpace) Downloading(k tree.Key) space.Download { return v.c.transfers.Of(k) }
-func (v forSpace) IsSaving() bool                        { return v.c.rounds.Len() > 0 }
-func (v forSpace) IsLockedHere(e tree.File) bool         { return v.c.locks.IsLockedHere(e) }
-func (v forSpace) Settle(tidying bool) error             { return v.c.rounds.Run(tidying) }
-func (v forSpace) ConfirmHistory(f *tree.Folder) error   { return v.c.restores.Confirm(f) }
+func (v forSpace) Download(e tree.File)                { v.c.want(ownKey(e.Key), e.Saved.Content) }
+func (v forSpace) ForgetFailure(k tree.Key)            { delete(v.c.stalled, ownKey(k)) }
+func (v forSpace) IsSaving() bool                      { return v.c.rounds.Len() > 0 }
+func (v forSpace) IsLockedHere(e tree.File) bool       { return v.c.locks.IsLockedHere(e) }
+func (v forSpace) Settle(tidying bool) error           { return v.c.rounds.Run(tidying) }
+func (v forSpace) ConfirmHistory(f *tree.Folder) error { return v.c.restores.Confirm(f) }
+
+func (v forSpace) Downloading(shared tree.Key) space.Download {
+	k := ownKey(shared)
+	t, wanted := v.c.wanted[k]
+	download := space.Download{Wanted: wanted, Failure: v.c.stalled[k]}
+	if t != nil {
+		download.Begun, download.Fetched = true, t.Fetched.Load()
+	}
+	return download
+}
 
 func (v forSpace) IsSending() bool {
 	return len(v.c.due)+len(v.c.awaited) > 0 || slices.ContainsFunc(v.c.all, func(f *folder) bool { return len(f.queue.Ops) > 0 && f.queue.MaySend() })
@@ -50,7 +58,7 @@ func (v forSpace) NeedsBytes(shared tree.File) bool {
 
 // hasOtherNames is false for a file whose hard links have all gone again.
 func (c *Core) hasOtherNames(e *file) bool {
-	return e.Link != 0 && slices.ContainsFunc(c.lastParts(linkTable.In(e.folder.shared(), e.Link)), func(id uint64) bool { return id != e.id })
+	return e.Link != 0 && slices.ContainsFunc(c.lastParts(linkTable.in(e.folder, e.Link)), func(id uint64) bool { return id != e.id })
 }
 
 func (v forSpace) SetKeep(k tree.Key, keep entry.Keep) {
@@ -71,7 +79,8 @@ func (v forSpace) DropBytes(k tree.Key, bytes int64) {
 	c, e := v.c, v.file(k)
 	c.clearSpentJournals(e)
 	old, n := e.Saved, c.byEntry[e.key]
-	c.transfers.ForgetBytes(k)
+	delete(c.damaged, e.key)
+	delete(c.stalled, e.key)
 	if n != nil {
 		c.cfg.Kernel.InvalidateNode(n.id)
 	}
@@ -91,23 +100,4 @@ func (v forSpace) DropBytes(k tree.Key, bytes int64) {
 	e.Saved.Coming = old.Coming
 	e.Saved.CtimeNs, e.Saved.Foreign, e.Saved.BuiltOn, e.Saved.ArrivedNs = old.CtimeNs, old.Foreign, old.BuiltOn, old.ArrivedNs
 	c.save(e)
-}
-
-func (c *Core) keepOf(e *file) entry.Keep { return c.space.KeepOf(e.view()) }
-
-// onDemand reports whether a remote revision is kept on demand. If not, the room for it is taken.
-func (c *Core) onDemand(e *file) bool {
-	return !isRulesFile(e.Remote.Place) && c.space.OnDemand(e.view())
-}
-
-// These make forSpace a reuse.Core.
-
-func (v forSpace) IsDownloading() bool { return v.c.transfers.IsBusy() }
-
-func (v forSpace) Holder(f *tree.Folder, hash wire.Hash) tree.File {
-	return v.c.supply.Holder(f, hash)
-}
-
-func (v forSpace) OpenStored(k tree.Key, stored *entry.Stored) (*content.Version, error) {
-	return v.c.openStored(&file{Entry: new(entry.Entry), key: ownKey(k)}, stored) // Its entry may have gone.
 }

@@ -13,7 +13,7 @@ import (
 // publishStaged reports false, having done nothing, if a new directory can simply be created.
 func (c *Core) publishStaged(top *file) bool {
 	top.justFreed = false
-	if c.backlog.Claimant(top.folder.shared(), top.Place) != 0 || c.staging != nil || top.Alive() || c.leaver(top.folder, top.Place) != nil {
+	if _, claimed := c.claims[spotOf(top.folder, top.Place)]; claimed || c.staging != nil || top.Alive() || c.leaver(top.folder, top.Place) != nil {
 		return false // It is to be merged with another, as only a creation is.
 	}
 	all, bytes := c.asSaved(top)[1:], uint64(0)

@@ -56,7 +56,7 @@ func (c *Core) isOvertaken(e *file, ops []*op) bool {
 	if usedSinceStart := e.Draft != nil || !ops[len(ops)-1].saved.IsZero(); usedSinceStart || e.isDir() {
 		return false
 	}
-	if id := c.backlog.Claimant(e.folder.shared(), e.Place); id != 0 {
+	if id, claimed := c.claims[spotOf(e.folder, e.Place)]; claimed {
 		if rival := c.get(key{e.folder, id}); !rival.Vacated() && len(c.queued[rival.key]) == 0 {
 			return true
 		}

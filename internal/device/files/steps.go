@@ -23,7 +23,7 @@ func (c *Core) noteStep(e *file, program *seen.Program, evidence settle.Evidence
 func (c *Core) settleAt(k key, wait settle.Wait) {
 	if c.due[k] = wait; c.wakeAt.IsZero() || wait.Until.Before(c.wakeAt) {
 		c.wakeAt = wait.Until
-		c.attend.Raise()
+		c.attend.raise()
 	}
 }
 
@@ -51,7 +51,7 @@ func (c *Core) publishDue(all bool) {
 	}
 	inChunks(c, ready.AsMade(), func(k key) {
 		if wait := c.due[k]; wait.Change != nil && wait.Change == ready[k].Change {
-			if left[k] > 0 || !all && c.intent.MayBeFilled(k.shared(), wait.Change, now) || c.awaitsCopier(k, wait.Change.Copier, !all && now.Sub(wait.Change.Made) < timings.Rendering) {
+			if left[k] > 0 || c.awaitsCopier(k, wait.Change.Copier, !all && now.Sub(wait.Change.Made) < timings.Rendering) {
 				c.settleAt(k, settle.Wait{Until: wait.Change.Deadline(now, cmp.Or(left[k], timings.ShortStep)), Change: wait.Change})
 				return
 			}

@@ -4,12 +4,15 @@ import (
 	"context"
 	"maps"
 	"slices"
+	"time"
 
+	"vouch/internal/clock"
 	"vouch/internal/device/content"
 	"vouch/internal/device/deferral"
 	"vouch/internal/device/entry"
 	"vouch/internal/device/errand"
 	"vouch/internal/device/outbox"
+	"vouch/internal/device/report"
 	"vouch/internal/device/stopped"
 	"vouch/internal/device/tree"
 	"vouch/internal/wire"
@@ -24,7 +27,7 @@ type Discarded = stopped.Discarded
 func (c *Core) newStopped() (*stopped.Work, stopped.Commands) {
 	return stopped.New(stopped.Config{
 		Core: forStopped{view{c}}, Index: c.index, Quarantine: c.quarantine, Rules: c.rules, Clock: c.cfg.Clock, Logger: c.cfg.Logger,
-		Tables: stopped.Tables{Deferral: deferralTable, Withdrawn: withdrawnTable, Unbraked: unbrakedTable},
+		Tables: stopped.Tables{Deferral: tree.Table(deferralTable), Withdrawn: tree.Table(withdrawnTable), Unbraked: tree.Table(unbrakedTable)},
 	})
 }
 
@@ -94,4 +97,43 @@ func (f *folder) waitsForPerson() bool { return !f.Writer || f.queue.Deferral.Aw
 
 func (f *folder) unsent() []*op {
 	return slices.DeleteFunc(slices.Clone(f.queue.Ops), func(o *op) bool { return o.State == outbox.Answered || o.State == outbox.Gone })
+}
+
+// stopPatience is what a wait that cannot succeed gives to the work that can still move.
+const stopPatience = 2 * time.Second
+
+// WaitOrStop is Wait for one who relies on it. If finished saves cannot leave until a person acts, it returns those.
+func (c *Core) WaitOrStop(ctx context.Context) ([]report.Problem, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var refused []report.Problem
+	watched := make(chan struct{})
+	go func() {
+		defer close(watched)
+		// A gateway may hear of a thaw or a new quota a moment after the command, so only the answer to a later question counts.
+		if clock.Sleep(ctx, stopPatience/2) {
+			c.RetryDeferred()
+		}
+		for len(refused) == 0 && clock.Sleep(ctx, stopPatience/2) {
+			refused = c.Stopped(true)
+		}
+		cancel()
+	}()
+	for {
+		passedOver := false // The person may act before the saves are listed.
+		err := c.wait(ctx, scope{covers: everyFolder.covers, stuck: func(f *folder) bool {
+			passedOver = passedOver || f.waitsForPerson() && len(f.queue.Ops) > 0
+			return f.waitsForPerson()
+		}})
+		if ctx.Err() != nil {
+			if <-watched; len(refused) > 0 {
+				return refused, nil
+			}
+		}
+		if left := c.Stopped(false); len(left) > 0 {
+			return left, nil
+		} else if err != nil || !passedOver {
+			return nil, err
+		}
+	}
 }

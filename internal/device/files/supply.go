@@ -5,6 +5,7 @@ import (
 
 	"vouch/internal/device/content"
 	"vouch/internal/device/supply"
+	"vouch/internal/device/tree"
 	"vouch/internal/wire"
 )
 
@@ -12,10 +13,11 @@ import (
 type forSupply struct{ view }
 
 func (c *Core) newSupply() *supply.Supply {
-	return supply.New(forSupply{view{c}}, c.cfg.Remote, c.cfg.Disk, blockTable)
+	return supply.New(forSupply{view{c}}, c.cfg.Remote, c.cfg.Disk, tree.Table(blockTable))
 }
 
-func (v forSupply) MayHearSoon(since time.Time) bool { return v.c.showing.MayHearSoon(since) }
+func (v forSupply) IsClosed() bool                   { return v.c.closed }
+func (v forSupply) MayHearSoon(since time.Time) bool { return v.c.mayHearSoon(since) }
 
 var withoutFetch = supply.WithoutFetch
 

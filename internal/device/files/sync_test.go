@@ -14,7 +14,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"vouch/internal/device/files"
-	"vouch/internal/device/names"
 	"vouch/internal/wire"
 )
 
@@ -551,7 +550,7 @@ func TestOwnRestoreMakesNobodyStale(t *testing.T) {
 func TestFullFolderRefusesNewNames(t *testing.T) {
 	inBubble(t, func(t *testing.T, s *servers) {
 		a := s.join("a")
-		a.PretendNames(names.Max - 1)
+		a.PretendNames(files.MaxNames - 1)
 		a.write("last", "1")
 		_, err := a.tryOpen("one more", overwrite)
 		require.ErrorIs(t, err, syscall.EDQUOT)

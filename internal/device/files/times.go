@@ -41,7 +41,7 @@ func (c *Core) stampInode(e *file) {
 	if n := c.byEntry[e.key]; n != nil {
 		c.stampNode(n)
 	} else if e.Link != 0 {
-		for _, id := range c.lastParts(linkTable.In(e.folder.shared(), e.Link)) {
+		for _, id := range c.lastParts(linkTable.in(e.folder, e.Link)) {
 			if other := c.get(key{e.folder, id}); other != nil && other.Link == e.Link {
 				other.ChangedNs = e.ChangedNs
 				c.saveQuietly(other)
@@ -78,7 +78,7 @@ func (c *Core) takeTime(e *file, revision *wire.Revision) {
 }
 
 func (c *Core) forgetTimes() {
-	if c.backlog.Len() == 0 {
+	if len(c.incoming) == 0 {
 		c.timedAt = map[key]uint64{}
 	}
 }

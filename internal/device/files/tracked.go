@@ -4,11 +4,11 @@ import (
 	"fmt"
 	"iter"
 	"maps"
-	"slices"
 
 	"vouch/internal/device/bodies"
 	"vouch/internal/device/content"
 	"vouch/internal/device/entry"
+	"vouch/internal/device/tree"
 )
 
 // renameBytes keeps the name that quarantine would show in step with a rename.
@@ -41,9 +41,7 @@ func (c *Core) openStored(e *file, saved *entry.Stored) (*content.Version, error
 }
 
 func (c *Core) newBodies() *bodies.Count {
-	return bodies.New(view{c}, c.index, c.store, bodies.Tables{Shared: sharedTable, Garbage: garbageTable})
+	return bodies.New(view{c}, c.index, c.store, bodies.Tables{Shared: tree.Table(sharedTable), Garbage: tree.Table(garbageTable)})
 }
 
-func (v view) Borrowed() iter.Seq[uint64] {
-	return slices.Values(slices.AppendSeq(v.c.postponed.Bodies(), maps.Keys(v.c.borrowers)))
-}
+func (v view) Borrowed() iter.Seq[uint64] { return maps.Keys(v.c.borrowers) }

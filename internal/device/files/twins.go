@@ -14,7 +14,7 @@ import (
 
 // joinTwin returns the directory that has taken e's stead, or nil. The caller then redirects the ops that name e.
 func (c *Core) joinTwin(e *file) *file {
-	twin, ops := c.get(key{e.folder, c.backlog.Claimant(e.folder.shared(), e.Place)}), c.queued[e.key]
+	twin, ops := c.get(key{e.folder, c.claims[spotOf(e.folder, e.Place)]}), c.queued[e.key]
 	if !e.isDir() || e.Remote != nil || twin == nil || !twin.Alive() || !twin.isDir() || c.hasOwnChanges(twin) || twin.exists() && c.within(twin, e) || !c.mayGiveWay(e) ||
 		ops[0].Op.Verb != wire.Op_CREATE || !order.OnlyEdit(ops[1:], (*op).request) || e.Agreed == nil || e.Vacated() {
 		return nil
@@ -50,14 +50,14 @@ func (c *Core) redirect(twins map[key]uint64) {
 			if inTwin(o.Op.Place) == o.Op.Place && inTwin(o.From) == o.From {
 				continue
 			}
-			wasLast := c.deletions.Forget(o.view())
+			if at := spotOf(f, o.Op.Place); c.deletions[at] == o {
+				delete(c.deletions, at)
+				c.deletions[spotOf(f, inTwin(o.Op.Place))] = o
+			}
 			c.changeOp(o, func() {
 				o.Op = o.Op.CloneVT() // A commit may be on its way with the old one.
 				o.Op.Place, o.From = inTwin(o.Op.Place), inTwin(o.From)
 			})
-			if wasLast {
-				c.deletions.NoteQueued(o.view())
-			}
 		}
 	}
 }

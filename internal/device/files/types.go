@@ -7,7 +7,6 @@ import (
 
 	"vouch/internal/clock"
 	"vouch/internal/device/content"
-	"vouch/internal/device/content/spool"
 	"vouch/internal/device/downloads"
 	"vouch/internal/device/entry"
 	"vouch/internal/device/finished"
@@ -35,7 +34,7 @@ type Config struct {
 	Random     io.Reader
 	Logger     *slog.Logger
 	// Memory, if set, speeds up streams of appends.
-	Memory  spool.Memory
+	Memory  content.Memory
 	Buffers content.Buffers // Nil means content.Pooled.
 	// Outside, if set, is a directory beyond the state's that need last only as long as running programs do.
 	Outside disk.FS

@@ -46,7 +46,6 @@ func (v forRounds) SendHashed(t *rounds.Tracked) {
 			}
 			c.outbox.Offer(o)
 		}
-		c.finishAnswered(f)
 	}
 }
 

@@ -25,7 +25,7 @@ func (c *Core) reviewSharing(e *file) {
 		c.save(e)
 	}
 	if e.Ignored {
-		c.owed().Review(e.view())
+		c.reviewOwed(e)
 	}
 }
 

@@ -3,21 +3,7 @@ package files
 import (
 	"maps"
 	"time"
-
-	"vouch/internal/device/outbox"
 )
-
-const retryDelay = time.Second
-
-// upkeep is the work that waits for a time, or for another try.
-type upkeep struct {
-	refusals map[key]struct{}
-	examined map[*op]time.Time // See ExamineResting.
-	reviews  int               // Walks under way that may find more to publish or follow.
-	retryNow bool
-	attend   outbox.Signal
-	wakeAt   time.Time // When upkeep runs next if nothing attends to it. Zero for never.
-}
 
 // upkeepLoop does what waits for a time or has to be tried again. It sleeps while there is none.
 func (c *Core) upkeepLoop() {
@@ -27,10 +13,10 @@ func (c *Core) upkeepLoop() {
 		var timer <-chan time.Time
 		c.publishDue(false)
 		c.locked(func() {
-			c.health.HearDamage()
+			c.hearDamage()
 			c.endLingering()
 			c.moves().Review()
-			if !c.transfers.IsBusy() {
+			if len(c.wanted) == 0 {
 				c.supply.Release()
 			}
 			if retry = c.retryNow || !time.Now().Before(retryAt); retry {
@@ -38,7 +24,7 @@ func (c *Core) upkeepLoop() {
 				c.retry()
 			}
 			c.errands.Start(retry)
-			c.rebuilder.Step(c.showing.Welcomed && c.connected.Load())
+			c.rebuilder.Step(c.welcomed && c.connected.Load())
 			if c.wakeAt = c.nextDeadline(retryAt); !c.wakeAt.IsZero() {
 				timer = time.After(c.wakeAt.Sub(c.cfg.Stopwatch()))
 			}
@@ -74,19 +60,35 @@ func (c *Core) nextDeadline(retryAt time.Time) (first time.Time) {
 }
 
 func (c *Core) troubled() bool {
-	return c.transfers.IsTroubled() || c.errands.Len()+c.supply.Kept()+c.rounds.Unhashed()+c.rules.Undecided()+c.postponed.Files()+len(c.defeats) > 0 || c.mirror.Failing() || c.rebuilder.HasWork() || c.showing.IsHalted()
+	return len(c.stalled)+len(c.damaged)+c.errands.Len()+c.supply.Kept()+c.rounds.Unhashed()+c.rules.Undecided()+len(c.defeats) > 0 || c.mirror.Failing() || c.rebuilder.HasWork() || c.halted
 }
 
 // retry has another go at whatever failed.
 func (c *Core) retry() {
 	maps.DeleteFunc(c.examined, func(_ *op, at time.Time) bool { return time.Since(at) > examineAgain })
-	c.transfers.Retry()
-	if c.showing.IsHalted() {
-		c.unsettled.Raise()
+	for k := range c.damaged {
+		if e := c.get(k); !e.exists() || e.Saved == nil || e.LastWhole() == nil {
+			delete(c.damaged, k) // Those bytes are gone. Until then, a revision that is built on them inherits the damage.
+			c.announceChange()
+		} else if c.connected.Load() && !e.Saved.Partial {
+			c.wantRepair(e)
+			c.examineResting(e)
+		}
+	}
+	if c.connected.Load() {
+		for k := range c.stalled {
+			if e := c.get(k); e != nil {
+				c.want(k, e.Remote.GetContent())
+			} else {
+				delete(c.stalled, k)
+			}
+		}
+	}
+	if c.halted {
+		c.unsettled.raise()
 	}
 	c.mirror.Retry()
 	c.rounds.RetryHashing()
 	c.rules.Retry()
-	c.postponed.Sweep()
 	c.reviewDefeats()
 }

@@ -63,7 +63,7 @@ func (c *Core) takeUpload() *outbox.Upload {
 	}
 	isFirst := func(o *op) bool { return c.queued[o.key()][0] == o }
 	o, next := c.outbox.TakeUpload(func(o *op) bool {
-		return c.catchUp.HoldsBack(o.key().shared()) || o.rotten && !isFirst(o) || o.folder.Rebuilding && o.tracked == nil && o.Bytes.GetBody() != 0 || o.folder.queue.WaitsItsTurn(o) || !c.mend(o)
+		return c.awaitsCatchUp(o.key()) || o.rotten && !isFirst(o) || o.folder.Rebuilding && o.tracked == nil && o.Bytes.GetBody() != 0 || o.folder.queue.WaitsItsTurn(o) || !c.mend(o)
 	})
 	if next == nil {
 		return nil
@@ -111,7 +111,7 @@ func (c *Core) takeEarlyUpload() *outbox.Upload {
 			return nil
 		}
 		for n := range c.working {
-			if n.work.draft == hashed.draft && n.folder.queue.MayUploadEarly() && c.draftMayLeave(n) && !c.catchUp.HoldsBack(c.entryOf(n).shared()) {
+			if n.work.draft == hashed.draft && n.folder.queue.MayUploadEarly() && c.draftMayLeave(n) && !c.awaitsCatchUp(c.entryOf(n).key) {
 				read := func(ctx context.Context, block outbox.Block) ([]byte, error) {
 					return hashed.draft.ReadBlock(ctx, block.Index, block.Hash)
 				}

@@ -14,9 +14,10 @@ import (
 type forWaiting struct{ view }
 
 func (c *Core) newWaiting() *waiting.Keeper {
-	return &waiting.Keeper{Core: forWaiting{view{c}}, Disk: c.cfg.Disk, Index: c.index, Noted: notedTable, Clock: c.cfg.Clock, Logger: c.cfg.Logger}
+	return &waiting.Keeper{Core: forWaiting{view{c}}, Disk: c.cfg.Disk, Index: c.index, Noted: tree.Table(notedTable), Clock: c.cfg.Clock, Logger: c.cfg.Logger}
 }
 
+func (v forWaiting) CountOps(f *tree.Folder, upTo uint64) int { return ownFolder(f).opsUpTo(upTo) }
 func (v forWaiting) IsHeldUp(o tree.Op) bool {
 	return ownFolder(o.Folder).queue.Waiting.Blocks(o.Position)
 }

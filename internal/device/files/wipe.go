@@ -23,6 +23,7 @@ func (c *Core) Wipe(restored uint64) *wire.WipeReport {
 type forWipe struct{ forSpace }
 
 func (v forWipe) Drop(k tree.Key)                   { v.c.dropPurged(v.file(k)) }
+func (v forWipe) NeedsJournal(e tree.File) bool     { return v.c.journals.IsHeld(e) }
 func (v forWipe) HasForgottenFolder() (bool, error) { return v.c.mirror.HasForgotten() }
 
 func (v forWipe) RewriteLogs() error { return errors.Join(v.c.store.Rewrite(), v.c.index.Rewrite()) }

@@ -13,8 +13,8 @@ import (
 	"vouch/internal/device/aftermath"
 	"vouch/internal/device/finished"
 	"vouch/internal/device/intent"
+	"vouch/internal/device/report"
 	"vouch/internal/device/timings"
-	"vouch/internal/device/tree"
 )
 
 type programs struct {
@@ -25,18 +25,19 @@ type programs struct {
 	aftermath  *aftermath.Watch
 	refreshed  *simplelru.LRU[key, refreshed] // By index.
 	// crossings has the entries that programs were told to copy to another folder, by where to.
-	crossings *simplelru.LRU[tree.Spot, key]
+	crossings *simplelru.LRU[spot, key]
 }
 
 func newPrograms() programs {
-	crossings, _ := simplelru.NewLRU[tree.Spot, key](maxCrossings, nil) // It only fails for a bad size.
+	crossings, _ := simplelru.NewLRU[spot, key](maxCrossings, nil) // It only fails for a bad size.
 	return programs{unreleased: map[*handle]struct{}{}, awaited: map[Handle]*handle{}, crossings: crossings}
 }
 
 // Explain has status say, once for a folder, why the mount has refused a call there.
 func (c *Core) Explain(at Node, refusal string) {
 	c.locked(func() {
-		if n := c.byNumber[at]; n != nil && n.folder != nil && c.health.NotifyOnce(n.folder.Name, refusal) {
+		if n := c.byNumber[at]; n != nil && n.folder != nil && !slices.Contains(c.notices, report.Problem{Path: n.folder.Name, Message: refusal}) {
+			c.notify(n.folder.Name, refusal)
 			c.cfg.Logger.Warn(refusal, "folder", n.folder.Name)
 		}
 	})
@@ -49,9 +50,6 @@ func (c *Core) postponeRelease(number Handle, h *handle) {
 		h.turn = c.nextTurn()
 		e.folder.queue.Waiting.Hold(h.turn)
 		e.folder.queue.Bar(h.turn)
-		if h.node.work.Turn = h.turn; h.node.work.Synced { // A crash would make it a save, so the turn must outlast one too.
-			c.saveWork(h.node)
-		}
 	}
 	if survey := h.node.work.Survey; survey.IsUnderWay() {
 		c.spawn(func() { survey.Shape() })
@@ -61,14 +59,14 @@ func (c *Core) postponeRelease(number Handle, h *handle) {
 	}
 }
 
-// awaitFates outlasts Close by at most timings.Fate.
+// awaitFates polls, since nothing announces that a program has come to rest. It outlasts Close by at most timings.Fate.
 func (c *Core) awaitFates() {
-	var pace finished.Pace
-	for count, heard := 1, 1; heard > 0; {
-		if wait, isSharp := pace.Next(count, heard); isSharp {
+	const pause, pauseForEach, sharpLooks = 150 * time.Microsecond, 100 * time.Microsecond, 24
+	for looks, count, heard := 0, 1, 1; heard > 0; looks++ {
+		if wait := pause + time.Duration(count)*pauseForEach; heard == 1 && looks < sharpLooks {
 			clock.SleepSharply(wait)
-		} else {
-			time.Sleep(wait)
+		} else { // In a burst, each save's next ends its wait.
+			time.Sleep(max(wait, time.Millisecond))
 		}
 		c.decideBefore(0, nil)
 		c.locked(func() {
@@ -83,9 +81,9 @@ func (c *Core) awaitFates() {
 // decide ends an awaited handle if it can.
 func (c *Core) decide(number Handle, h *handle, waited time.Duration) {
 	var verdict finished.Verdict
-	c.lockedEagerly(func() {
-		if lookedAt := c.intent.BeforeRelease(&h.Handle, waited); c.awaited[number] != nil && c.handles[number] != nil {
-			verdict = c.intent.Release(&h.Handle, waited, lookedAt)
+	c.locked(func() {
+		if c.awaited[number] != nil && c.handles[number] != nil {
+			verdict = c.intent.Release(&h.Handle, waited)
 		}
 		// Not at the release: most waits are over too soon to repay a write to the index.
 		if n, w := h.node, h.node.work; verdict.Outcome == finished.Undecided && waited > time.Millisecond && !w.Closed {
@@ -102,9 +100,9 @@ func (c *Core) decide(number Handle, h *handle, waited time.Duration) {
 		return
 	}
 	h.deciding.Do(func() {
-		c.mu.LockEagerly()
+		c.mu.Lock()
 		c.endHandle(number, h, verdict)
-		c.lockedEagerly(func() {
+		c.locked(func() {
 			delete(c.awaited, number)
 			c.releaseTurn(h.node.folder, h.turn)
 			c.intent.ForgetReleased()
@@ -116,18 +114,15 @@ func (c *Core) decide(number Handle, h *handle, waited time.Duration) {
 // decideBefore keeps saves apart and in order. It runs before a call that builds on those of some nodes,
 // which cannot wait any longer. mover, unless zero, is about to write another file. The core is not locked.
 func (c *Core) decideBefore(mover Process, subjects func() []*node) {
-	c.mu.LockEagerly()
+	c.mu.Lock()
 	if len(c.unreleased) > 0 && subjects != nil {
 		c.mu.Unlock()
 		c.sealMarked()
-		c.mu.LockEagerly()
+		c.mu.Lock()
 	}
 	if len(c.awaited) == 0 {
 		c.mu.Unlock()
 		return
-	}
-	if mover != 0 {
-		c.intent.BeforeCall(mover)
 	}
 	awaited, nodes := maps.Clone(c.awaited), []*node(nil)
 	if subjects != nil {
@@ -180,9 +175,7 @@ func (c *Core) AwaitWriters(ctx context.Context) error {
 	var numbers []Handle
 	c.locked(func() {
 		numbers = slices.Collect(maps.Keys(c.awaited))
-		now := c.cfg.Stopwatch()
-		c.aftermath.LookAt(c.aftermath.Watches())
-		c.aftermath.Look(now)
+		c.aftermath.Look(c.cfg.Stopwatch())
 	})
 	return c.until(ctx, func() bool {
 		return !slices.ContainsFunc(numbers, func(number Handle) bool { return c.awaited[number] != nil })

@@ -24,28 +24,28 @@ type Aftermath struct {
 
 type followed struct {
 	Use
-	save     Save
-	released time.Time
-	isBrief  bool // It is followed only for the wait that it was spared.
-	mark     func(reason string)
+	save  Save
+	until time.Time
+	mark  func(reason string)
 }
 
 // Follow takes over the watches of a use that was judged to be finished, if they can yet tell against it.
 // It reports whether the caller must begin to poll.
 func (a *Aftermath) Follow(u *Use, save Save, now time.Time, mark func(reason string)) (begins bool) {
-	isBrief := save.ProvesWhole || !u.written && !save.shrank()
-	if u.hasItsOwnEnd(save) || isBrief && !u.wouldStillWait(save, save.Waited) || !u.runsOn(save) {
+	if u.hasItsOwnEnd(save) || !u.written && !save.shrank() || !u.runsOn(save) {
 		return false
 	}
 	for _, p := range u.programs {
-		p.carriedOn = p.status.State == Running && !p.mayBeEnding()
+		p.carriedOn = p.status.State == Running && (p.rested >= timings.Rest || p.status.CPU-p.atClose.CPU >= timings.WindDown)
 	}
-	if oldest := slices.IndexFunc(a.saves, func(f *followed) bool { return !f.isBrief }); len(a.saves) >= maxFollowed && oldest >= 0 {
-		a.drop(func(f *followed) bool { return f == a.saves[oldest] })
+	if len(a.saves) == maxFollowed {
+		a.drop(func(f *followed) bool { return f == a.saves[0] })
 	}
-	released := now.Add(-save.Waited)
-	save.Waited = timings.Fate
-	a.saves = append(a.saves, &followed{*u, save, released, isBrief, mark})
+	span := timings.Lateness
+	if save.Waited = timings.Fate; save.ProvesWhole {
+		span = timings.WindDown // The wait that it was spared.
+	}
+	a.saves = append(a.saves, &followed{*u, save, now.Add(span), mark})
 	u.programs, u.watches, u.unseen = slices.Clone(u.programs), map[ID]Watch{}, Steady{}
 	begins, a.isPolled = !a.isPolled, true
 	return begins
@@ -72,14 +72,6 @@ func (a *Aftermath) Renamed(id ID, inode uint64) {
 	a.drop(func(f *followed) bool { return f.inode == inode && f.find(id) != nil && !f.OutlastsRename() })
 }
 
-// Watches lists those that Look would ask.
-func (a *Aftermath) Watches() (watches []Watch) {
-	for _, f := range a.saves {
-		watches = append(watches, f.Watches()...)
-	}
-	return watches
-}
-
 // Look marks the saves whose programs have failed.
 func (a *Aftermath) Look(now time.Time) {
 	a.drop(func(f *followed) bool {
@@ -87,8 +79,7 @@ func (a *Aftermath) Look(now time.Time) {
 		if reason != "" {
 			f.mark(reason)
 		}
-		waited := now.Sub(f.released)
-		return reason != "" || !f.runsOn(f.save) || waited > timings.Fate+timings.Lateness || f.isBrief && !f.wouldStillWait(f.save, waited)
+		return reason != "" || !f.runsOn(f.save) || now.After(f.until)
 	})
 }
 

@@ -9,19 +9,13 @@ import (
 func TestAFileThatItsFormatProvesWholeGetsOnlyAGlance(t *testing.T) {
 	const saved = "size 7, a writes, a closes, a busy, "
 	for story, want := range map[string]Verdict{
-		saved + "a computes, waited 5ms":                                undecided,
-		saved + "a computes, waited 15ms":                               finished,
-		saved + "waited 100ms":                                          undecided, // It has had no processor.
-		saved + "a drops 1":                                             brokeOff,
-		saved + "a computes, size 8, waited 15ms":                       undecided, // Some of it was never written.
-		"a fails, " + saved + "a computes, waited 15ms":                 undecided,
-		"a hides, " + saved + "a computes, waited 15ms":                 undecided,
-		"a runs java, " + saved + "a computes, waited 15ms":             undecided,
-		"a runs bash, " + saved + "a computes, waited 15ms":             undecided,
-		"a logs, " + saved + "a computes, waited 15ms":                  undecided,
-		"a catches INT, " + saved + "a computes, waited 15ms":           finished,
-		"a catches INT, " + saved + "a resets, a computes, waited 15ms": undecided,
-		"stores, " + saved + "a computes, waited 15ms":                  undecided,
+		saved + "a computes, waited 5ms":                undecided,
+		saved + "a computes, waited 15ms":               finished,
+		saved + "waited 100ms":                          undecided, // It has had no processor.
+		saved + "a drops 1":                             brokeOff,
+		saved + "a computes, size 8, waited 15ms":       undecided, // Some of it was never written.
+		"a fails, " + saved + "a computes, waited 15ms": undecided,
+		"stores, " + saved + "a computes, waited 15ms":  undecided,
 	} {
 		w := play(t, story)
 		w.save.ProvesWhole = true

@@ -191,36 +191,36 @@ func (p *program) stoppedBy() Signal {
 	return signal
 }
 
-// mayYetTell reports whether to wait, in case that shows that a program did not finish.
+// mayYetTell reports whether waiting could show that a program did not finish.
 func (h *history) mayYetTell(p *program, save Save) bool {
-	switch {
-	case !h.isAwaited(p, save):
-		return false
-	case p.status.State != Running || !h.looksWell(p, save):
-		return true
-	case h.isProven(save):
-		return p.rested < timings.Rest && (save.Waited < timings.Glance || p.status.Busy && p.status.CPU == p.atClose.CPU)
-	}
-	return !h.isClaim(save) || !habits.ClaimsNames.Of(p.command.Executable)
-}
-
-// isAwaited is mayYetTell for a save that is not spared.
-func (h *history) isAwaited(p *program, save Save) bool {
 	suspect := save.shrank() || p.failed || h.errorsHidden // A hidden program's calls to the mount look like rest.
 	switch {
 	case save.Waited >= timings.Fate || p.movedOn:
 		return false
 	case p.status.Provisional:
 		return true
-	case p.status.State != Running:
+	case p.status.State != Running, h.isClaim(save) && habits.ClaimsNames.Of(p.command.Executable) && !p.failed:
 		return false
 	}
-	return suspect && save.Waited < timings.Grace || save.Waited < p.command.lingers() || p.mayBeEnding()
+	// One that closed the file because it was interrupted or failed runs straight to its end. An editor comes to rest.
+	used := p.status.CPU - p.atClose.CPU
+	if save.ProvesWhole && !h.mapped && !h.resized && h.taken >= uint64(save.Size) && !p.failed {
+		return (p.rested < timings.Rest || h.errorsHidden) && (save.Waited < timings.Glance || p.status.Busy && used == 0)
+	}
+	mayBeEnding := p.rested < timings.Rest && used < timings.WindDown
+	return suspect && save.Waited < timings.Grace || save.Waited < p.command.lingers() || mayBeEnding
 }
 
-// mayBeEnding goes by this: one that closed the file because it was interrupted or failed runs straight to its end. An editor comes to rest.
-func (p *program) mayBeEnding() bool {
-	return p.rested < timings.Rest && p.status.CPU-p.atClose.CPU < timings.WindDown
+// isClaim reports a new file that one program has made, and put nothing in.
+func (h *history) isClaim(save Save) bool {
+	return !h.written && save.SizeBefore == 0 && len(h.programs) == 1
+}
+
+// WasLeftEmpty reports such a file whose program has gone on from it. A shell or a copier may yet fill one, as may whoever started a program that has ended.
+func (h *history) WasLeftEmpty() bool {
+	p := h.opener()
+	goesOn := p.status.State == Running && (p.rested >= timings.Rest || p.status.CPU-p.atClose.CPU >= timings.WindDown || habits.ClaimsNames.Of(p.command.Executable))
+	return h.isClaim(Save{}) && goesOn && !p.movedOn && p.command != Command{} && !p.command.IsShell() && !habits.BringsTrees.Of(p.command.Name)
 }
 
 func (h *history) judgeStopped(p *program, signal Signal, save Save) Verdict {

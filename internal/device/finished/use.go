@@ -10,13 +10,11 @@ import (
 	"vouch/internal/device/timings"
 )
 
-// Watch brings news of one program to its end, whoever gets its id afterwards. Each is comparable.
+// Watch brings news of one program to its end, whoever gets its id afterwards.
 type Watch interface {
 	Status() Status
 	// Feeders returns new watches of the programs that write the pipeline which this one reads.
 	Feeders() map[ID]Watch
-	// UndoFeeders follows that if the file was not opened after all: a producer that has gone counts only against the first.
-	UndoFeeders()
 	// IsOccupied tells rest from a wait for a file system like this one, or an interpreter's for its own threads.
 	IsOccupied() bool
 	// MayHaveOpen is false if it is known to have no descriptor of a file.
@@ -47,9 +45,6 @@ func (s Steady) Status() Status { return Status(s) }
 
 // Feeders implements Watch.
 func (Steady) Feeders() map[ID]Watch { return nil }
-
-// UndoFeeders implements Watch.
-func (Steady) UndoFeeders() {}
 
 // IsOccupied implements Watch.
 func (Steady) IsOccupied() bool { return false }
@@ -310,24 +305,6 @@ func (u *Use) Judge(save Save, now time.Time) Verdict {
 	return u.verdict(save)
 }
 
-// HasWritten reports a program whose first write is over.
-func (u *Use) HasWritten(id ID) bool {
-	p := u.find(id)
-	return p != nil && p.firstWrite != 0
-}
-
-// Watches lists those that the next news would come from.
-func (u *Use) Watches() []Watch {
-	if u.isLeftBehind() {
-		return nil
-	}
-	watches := slices.Collect(maps.Values(u.watches))
-	if u.unseen != (Steady{}) {
-		watches = append(watches, u.unseen)
-	}
-	return watches
-}
-
 // End closes the watches.
 func (u *Use) End() {
 	for _, watch := range u.watches {
@@ -352,7 +329,6 @@ func (u *Use) watchWriter(id ID) {
 		if feeder == Presumed {
 			earlier := u.unseen.Status()
 			u.stumbled = u.stumbled || u.presumes && (earlier.Stumbled() || earlier.ExcusedStep)
-			u.missed = u.missed || u.inScript && (earlier.Missed || earlier.MissedSteps)
 			u.unseen.Close()
 			u.unseen, u.presumes, u.inScript = watch, true, id != u.opener().id
 			continue
@@ -402,8 +378,7 @@ func (u *Use) hearNews() {
 		if u.needs(id) {
 			u.learn(id, watch.Status())
 		} else if u.find(id) == nil {
-			status := watch.Status()
-			u.stumbled, u.missed = u.stumbled || status.Stumbled(), u.missed || status.Missed && status.State == Unknown
+			u.stumbled = u.stumbled || watch.Status().Stumbled()
 		}
 		if !u.needs(id) {
 			watch.Close()

@@ -42,8 +42,6 @@ func (w watch) MayHaveOpen(uint64) bool { return true }
 func (w watch) IsDirected() bool        { return w.directed }
 func (w watch) Close()                  { w.watching-- }
 
-func (watch) UndoFeeders() {}
-
 const inode = 7
 
 func (w watch) Origins() []ID              { return w.origins }

@@ -34,32 +34,12 @@ func ThoroughShapeOf(r io.ReaderAt, size int64) Shape {
 }
 
 func shapeBy(check func(io.ReaderAt, int64) (format.Finding, error), r io.ReaderAt, size int64) Shape {
-	r = withFirstPage(r, size)
 	found, err := check(r, size)
 	var head []byte
 	if err == nil && (found.Format != "" || size < format.Telling) {
 		head, _ = io.ReadAll(io.NewSectionReader(r, 0, min(size, format.Telling)))
 	}
 	return Shape{found, size, string(head), found.Format == "" && size > 0 && hasZerosAt(r, 0, size) && hasZerosAt(r, max(0, size-blankSpan), size)}
-}
-
-// firstPage answers from one read what begins there, since each read of a draft goes to the disk.
-type firstPage struct {
-	io.ReaderAt
-	page []byte
-}
-
-func withFirstPage(r io.ReaderAt, size int64) io.ReaderAt {
-	page := make([]byte, min(size, 4096))
-	got, _ := r.ReadAt(page, 0) // The next read reports a failure.
-	return firstPage{r, page[:got]}
-}
-
-func (r firstPage) ReadAt(p []byte, at int64) (int, error) {
-	if at+int64(len(p)) <= int64(len(r.page)) {
-		return copy(p, r.page[at:]), nil
-	}
-	return r.ReaderAt.ReadAt(p, at)
 }
 
 const (

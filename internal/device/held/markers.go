@@ -29,9 +29,8 @@ type Hold struct {
 	Writer *seen.Program
 	Lasts  func() bool
 	Record *Record
-	// File is its name's history, and Before the last save there.
+	// File is its name's history, and SizeBefore that of the last save there.
 	File       uint64
-	Before     seen.Sum
 	SizeBefore int64
 
 	markers []func(reason string, holds bool)
@@ -74,15 +73,6 @@ func (s *Holds) Misgiving(file uint64, save *Record, size int64) string {
 		return "it is shorter than before, and may be made from the unfinished file that it replaced"
 	}
 	return ""
-}
-
-// NoteReplacing runs before a save replaces some content in a file. Unless that is what a held file was written over, it does not follow that one.
-func (s *Holds) NoteReplacing(file uint64, content seen.Sum) {
-	for _, h := range *s {
-		if h.File == file && h.Before != content {
-			h.SizeBefore = 0
-		}
-	}
 }
 
 // NoteSave takes back the marks that a file has caused.

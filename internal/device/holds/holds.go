@@ -19,8 +19,6 @@ import (
 
 const (
 	lookEvery = time.Second
-	// countEvery is for unshared files, which are found in the index.
-	countEvery = 10 * time.Second
 	// restFactor keeps listing very many files to a small share of the device's time.
 	restFactor = 100
 	// repeatAfter mends what a late copy of an earlier list has replaced, and reaches servers that have since been upgraded.
@@ -33,7 +31,6 @@ const (
 // Files is where they are held.
 type Files interface {
 	Held() *wire.HeldFiles
-	CountUnshared() int
 	DecideHeld(*wire.HeldFile) error
 	Unsent(ctx context.Context, path string) (int, error)
 }
@@ -58,9 +55,6 @@ type Teller struct {
 	rested  time.Time
 	asked   bool                      // For the orders from before the client started.
 	tried   map[uint64]*wire.HeldFile // By version.
-
-	unshared uint32
-	recount  time.Time
 }
 
 // New returns a Teller that has told nothing.
@@ -70,7 +64,7 @@ func New(files Files, servers Servers, log *slog.Logger) *Teller {
 
 // Run tells of each change until ctx ends.
 func (t *Teller) Run(ctx context.Context) {
-	for listing := time.Duration(0); (listing == 0 || clock.Sleep(ctx, restFactor*listing)) && clock.Tick(ctx, lookEvery); {
+	for listing := time.Duration(0); clock.Sleep(ctx, max(lookEvery, restFactor*listing)); {
 		listing = t.tell(ctx, true)
 	}
 }
@@ -93,7 +87,6 @@ func (t *Teller) tell(ctx context.Context, paced bool) (listing time.Duration) {
 	if list.Count > wire.MaxHeldFiles {
 		listing = time.Since(began)
 	}
-	list.Unshared = t.countUnshared(paced)
 	same := t.told != nil && list.EqualVT(t.told)
 	if same && changes == t.changes && (t.repeat.IsZero() || began.Before(t.repeat)) {
 		return listing
@@ -101,7 +94,7 @@ func (t *Teller) tell(ctx context.Context, paced bool) (listing time.Duration) {
 		return listing
 	}
 	t.rested = began.Add(time.Duration(list.SizeVT()) * time.Second / bytesPerSecond)
-	unsettled := list.Count > 0 || t.told.GetCount() > 0 || list.Unshared != t.told.GetUnshared() || began.Before(t.repeat)
+	unsettled := list.Count > 0 || t.told.GetCount() > 0 || began.Before(t.repeat)
 	if t.told, t.repeat = nil, (time.Time{}); unsettled {
 		t.repeat = began.Add(repeatAfter)
 	}
@@ -109,14 +102,6 @@ func (t *Teller) tell(ctx context.Context, paced bool) (listing time.Duration) {
 		t.told, t.changes = list, changes
 	}
 	return listing
-}
-
-func (t *Teller) countUnshared(paced bool) uint32 {
-	if began := time.Now(); !paced || !began.Before(t.recount) {
-		t.unshared = uint32(t.files.CountUnshared())
-		t.recount = began.Add(max(countEvery, restFactor*time.Since(began)))
-	}
-	return t.unshared
 }
 
 // exchange sends a list, and carries out the orders that come back.

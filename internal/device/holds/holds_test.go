@@ -24,7 +24,7 @@ type world struct {
 	asks, tells, accepts int
 	teller               *Teller
 	more                 uint32 // Files that it only counts.
-	padding, unshared    int
+	padding              int
 }
 
 func (w *world) Held() *wire.HeldFiles {
@@ -33,8 +33,6 @@ func (w *world) Held() *wire.HeldFiles {
 	}
 	return &wire.HeldFiles{Count: 1 + w.more, Files: []*wire.HeldFile{{Path: []byte("f/frame" + strings.Repeat("s", w.padding)), Version: 1}}}
 }
-
-func (w *world) CountUnshared() int { return w.unshared }
 
 func (w *world) DecideHeld(*wire.HeldFile) error {
 	if !w.held {
@@ -79,18 +77,6 @@ func inWorld(t *testing.T, scenario func(w *world, pass func(time.Duration))) {
 		}
 		pass(time.Second)
 		scenario(w, pass)
-	})
-}
-
-func TestUnsharedFilesAreToldOfUnaskedAndNotForEver(t *testing.T) {
-	inWorld(t, func(w *world, pass func(time.Duration)) {
-		w.held, w.unshared = false, 2
-		pass(countEvery)
-		require.EqualValues(t, 2, w.stored.Unshared)
-		pass(2 * repeatAfter)
-		w.tells = 0
-		pass(5 * repeatAfter)
-		require.Zero(t, w.tells)
 	})
 }
 

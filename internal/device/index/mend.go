@@ -15,22 +15,17 @@ func sumOf(pairs []byte) uint32 { return crc32.Checksum(pairs, castagnoli) }
 
 // checked returns a page's pairs as they were put there. Worse damage ends the client, whose next start reads the disk.
 func (p *page) checked() []byte {
-	pairs := p.pairs
-	if p.long != nil {
-		pairs = p.long.join()
-	}
-	syndrome := sumOf(pairs) ^ p.sum
+	syndrome := sumOf(p.pairs) ^ p.sum
 	if bits.OnesCount32(syndrome) <= 1 { // One bit is a flip in the sum itself.
 		p.sum ^= syndrome
-		return pairs
+		return p.pairs
 	}
 	// A flip's syndrome is what the CRC's register makes of that bit alone, by the end of the page.
-	for bit, register := 8*len(pairs)-1, uint32(1); bit >= 0; bit-- {
+	for bit, register := 8*len(p.pairs)-1, uint32(1); bit >= 0; bit-- {
 		if register = register>>1 ^ (register&1)*crc32.Castagnoli; register == syndrome {
-			pairs = slices.Clone(pairs) // A rewrite may be reading the old ones.
-			pairs[bit/8] ^= 1 << (bit % 8)
-			p.hold(pairs)
-			return pairs
+			p.pairs = slices.Clone(p.pairs) // A rewrite may be reading the old ones.
+			p.pairs[bit/8] ^= 1 << (bit % 8)
+			return p.pairs
 		}
 	}
 	panic("bad memory: the index has changed by itself")

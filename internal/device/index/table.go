@@ -32,8 +32,7 @@ type table struct {
 // page holds pairs in key order: key length, value length, key, value.
 type page struct {
 	pairs []byte
-	long  *strands // In place of pairs.
-	start prefix   // Of its first key, which spares most searches a look at the page.
+	start prefix // Of its first key, which spares most searches a look at the page.
 	count uint32
 	sum   uint32
 	epoch uint32 // A page from before the last freeze is shared, so it is copied on write.
@@ -41,12 +40,11 @@ type page struct {
 
 func newPage(pairs []byte, epoch uint32) page {
 	first, _, _ := readPair(pairs)
-	p := page{start: startOf(first), sum: sumOf(pairs), epoch: epoch}
-	for rest := pairs; len(rest) > 0; p.count++ {
-		_, _, size := readPair(rest)
-		rest = rest[size:]
+	p := page{pairs: pairs, start: startOf(first), sum: sumOf(pairs), epoch: epoch}
+	for ; len(pairs) > 0; p.count++ {
+		_, _, size := readPair(pairs)
+		pairs = pairs[size:]
 	}
-	p.hold(pairs)
 	return p
 }
 
@@ -80,10 +78,7 @@ func readPair(pairs []byte) (key, value []byte, size int) {
 }
 
 // position is where a key is, or would go. size is zero if it is absent.
-type position struct {
-	chapter, page, offset, size int
-	pairs                       []byte // The page's.
-}
+type position struct{ chapter, page, offset, size int }
 
 // after reports whether all of a page comes after a key that begins with start.
 func (p *page) after(key []byte, start prefix) bool {
@@ -102,8 +97,8 @@ func (t *table) seek(key []byte) (at position) {
 	at.chapter = max(0, sort.Search(len(t.chapters), func(i int) bool { return t.chapters[i][0].after(key, start) })-1)
 	pages := t.chapters[at.chapter]
 	at.page = max(0, sort.Search(len(pages), func(i int) bool { return pages[i].after(key, start) })-1)
-	for at.pairs = pages[at.page].checked(); at.offset < len(at.pairs); {
-		found, _, size := readPair(at.pairs[at.offset:])
+	for pairs := pages[at.page].checked(); at.offset < len(pairs); {
+		found, _, size := readPair(pairs[at.offset:])
 		if len(found) < 8 || binary.BigEndian.Uint64(found) >= start.high {
 			switch bytes.Compare(found, key) {
 			case 0:
@@ -123,7 +118,7 @@ func (t *table) get(key []byte) []byte {
 	if at.size == 0 {
 		return nil
 	}
-	_, value, _ := readPair(at.pairs[at.offset:])
+	_, value, _ := readPair(t.chapters[at.chapter][at.page].pairs[at.offset:])
 	return value
 }
 
@@ -173,10 +168,9 @@ func (t *table) set(key, pair []byte) bool {
 	}
 	at := t.seek(key)
 	p, end := &t.chapters[at.chapter][at.page], at.offset+at.size
-	if bytes.Equal(at.pairs[at.offset:end], pair) {
+	if bytes.Equal(p.pairs[at.offset:end], pair) {
 		return false
 	}
-	p.pairs = at.pairs
 	if length := len(p.pairs) - at.size + len(pair); p.epoch != t.epoch || length > cap(p.pairs) || length < cap(p.pairs)/2 {
 		// A page that has grown will grow again. Not by append's doubling, since not every page gets packed.
 		room := make([]byte, 0, length+length/4)
@@ -190,7 +184,7 @@ func (t *table) set(key, pair []byte) bool {
 		first, _, _ := readPair(p.pairs)
 		p.start = startOf(first)
 	}
-	if p.hold(p.pairs); p.count == 0 || p.overfull() {
+	if p.count == 0 || p.overfull() {
 		t.replacePage(at, p.split())
 	}
 	return true
@@ -211,11 +205,7 @@ func (p *page) split() []page {
 		}
 		cut += size
 	}
-	before, after := p.pairs[:cut:cut], p.pairs[cut:]
-	if len(p.pairs) > longPageBytes { // A short half must not keep a long one's bytes.
-		before, after = slices.Clone(before), slices.Clone(after)
-	}
-	left, right := newPage(before, p.epoch), newPage(after, p.epoch)
+	left, right := newPage(p.pairs[:cut:cut], p.epoch), newPage(p.pairs[cut:], p.epoch)
 	return append(left.split(), right.split()...)
 }
 

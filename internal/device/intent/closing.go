@@ -34,7 +34,7 @@ type Use struct {
 func (j *Judge) Open(h *Handle) {
 	n := h.Inode
 	if h.Writable() || h.Flags&(os.O_TRUNC|os.O_CREATE) != 0 {
-		watch := func(id finished.ID) finished.Watch { return j.Looks.Watch(Process(id)) }
+		watch := func(id finished.ID) finished.Watch { return j.cfg.Processes.Watch(Process(id)) }
 		h.Use = &Use{Use: finished.Open(n.Number(), finished.ID(h.Opener), watch, j.cfg.Stopwatch())}
 		h.Use.program, h.Use.byIgnoredName = j.Program(h.Opener), j.opensByIgnoredName(h)
 		j.copiers.MovedOn(finished.ID(h.Opener))
@@ -69,7 +69,6 @@ func (j *Judge) Flush(h *Handle, closer vfs.Closer) {
 	if h.Flushed = true; h.Use != nil {
 		h.Use.ClosedAt = j.cfg.Stopwatch()
 		h.Use.Closed(finished.ID(closer.Process), closer.Status, j.misled, h.Use.ClosedAt)
-		j.judgeMachinesClose(h, closer.Asking)
 	}
 }
 
@@ -141,11 +140,11 @@ func (u *Use) IsFailing(closer vfs.Closer) bool {
 }
 
 // Release says how a released handle's programs left its inode's draft. If that is undecided, ask again.
-func (j *Judge) Release(h *Handle, waited time.Duration, lookedAt time.Time) (verdict finished.Verdict) {
+func (j *Judge) Release(h *Handle, waited time.Duration) (verdict finished.Verdict) {
 	if h.isJudged() {
 		save := j.describeSave(h)
 		save.Waited = waited
-		verdict = h.Use.Judge(save, lookedAt)
+		verdict = h.Use.Judge(save, j.cfg.Stopwatch())
 	}
 	if w := h.Inode.Draft(); h.Use != nil && w != nil && h.Wrote && w.Survey.IsUnderWay() && waited < timings.Fate && verdict.Outcome == finished.Finished {
 		verdict.Outcome = finished.Undecided

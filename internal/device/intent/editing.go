@@ -37,9 +37,7 @@ func (j *Judge) Edit(p Process, h *Handle, change Edit, journals func(held.Edit)
 	}
 	described := h.Describe(change)
 	if h.Use != nil {
-		if w.LastUse = h.Use; change.Offset > described.Size {
-			h.Use.Skipped()
-		}
+		w.LastUse = h.Use
 		if described.Writer = h.Use.Writer(finished.ID(p)); h.Use.byIgnoredName {
 			described.Writer += "/ignored" // So that its append by the other name releases nothing.
 		}

@@ -9,7 +9,6 @@ import (
 	"vouch/internal/device/entry"
 	"vouch/internal/device/finished"
 	"vouch/internal/device/held"
-	"vouch/internal/device/hosted/written"
 	"vouch/internal/device/seen"
 	"vouch/internal/device/tree"
 	"vouch/internal/wire"
@@ -93,14 +92,12 @@ type Draft struct {
 	Ending  bool // It is being examined or sealed, with the core unlocked.
 
 	writers       []Process
-	readers       []draftReader
 	lastWriter    Process
 	begunBy       uint64 // When the program that first wrote it started. Zero if that is not known.
 	refused       []refusedWrite
 	syncedChanges uint64
 	fsyncs        finished.Fsyncs
 	isSealed      bool
-	sent          *written.Save // By a hosted device's machine, in this run.
 	// isRedirection has only been emptied by a shell. It is judged again by the command that writes it.
 	isRedirection bool
 	// isUnheld was made from a held file, and only its being ignored keeps it from being held too.

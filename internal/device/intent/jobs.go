@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"cmp"
 	"slices"
-	"time"
 
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 
@@ -12,7 +11,6 @@ import (
 	"vouch/internal/device/habits"
 	"vouch/internal/device/seen"
 	"vouch/internal/device/settle"
-	"vouch/internal/device/timings"
 	"vouch/internal/device/tree"
 	"vouch/internal/wire"
 )
@@ -68,12 +66,6 @@ func (j *Judge) StepOfEmpty(e tree.File, w *Draft) settle.Step {
 	return settle.Clear
 }
 
-// MayBeFilled reports a placeholder that is open for writing, and so waits as any empty file does.
-func (j *Judge) MayBeFilled(k tree.Key, change *settle.Change, now time.Time) bool {
-	n := j.core.InodeOf(k)
-	return change.Step == settle.Claim && now.Sub(change.Made) < timings.LongStep && n != nil && anyOf(n.Handles(), (*Handle).Writable)
-}
-
 // AwaitRules runs as a move frees an ignored file. If it keeps its name, the rules that kept it may be moved next.
 func (j *Judge) AwaitRules(p Process, e tree.File, to *wire.Place) {
 	if bytes.Equal(to.Name, e.Place.Name) && j.rules.MayFollow(e) {
@@ -96,7 +88,7 @@ func (j *Judge) ClearsItsWay(p Process, e tree.File) bool {
 	if e.Agreed == nil || e.Kind != wire.Kind_FILE || e.Vacated() || e.Saved.GetContent().GetSize() == 0 {
 		return false
 	}
-	watch := j.Looks.Watch(p)
+	watch := j.cfg.Processes.Watch(p)
 	if !habits.ClearsItsWay.Of(watch.Status().Command.Name) || j.Program(p).KnowsFirstHand(j.TargetOf(e)) {
 		watch.Close()
 		return false
@@ -110,5 +102,5 @@ func (j *Judge) Copiers() *finished.Copiers[tree.Key] { return &j.copiers }
 
 // DeletesWhenDone reports a program whose deletion shows that it has finished its last file. Any other may be cleaning up after a failure. It needs no lock.
 func (j *Judge) DeletesWhenDone(p Process) bool {
-	return habits.DeletesWhenDone.Of(statusIn(j.cfg.Processes, p).Command.Name)
+	return habits.DeletesWhenDone.Of(j.statusOf(p).Command.Name)
 }

@@ -13,7 +13,6 @@ import (
 
 	"vouch/internal/clock"
 	"vouch/internal/device/aftermath"
-	"vouch/internal/device/ahead"
 	"vouch/internal/device/finished"
 	"vouch/internal/device/index"
 	"vouch/internal/device/rulebook"
@@ -86,8 +85,6 @@ type Judge struct {
 	cfg   Config
 	core  Core
 	rules *rulebook.Book
-	// Looks stands in for cfg.Processes while the core is locked.
-	Looks *ahead.Looks
 
 	knowledge
 	privacy
@@ -95,14 +92,11 @@ type Judge struct {
 	office
 	jobs
 	misled finished.Errors
-	// rewrites has the files that the Machine has emptied and not finished, even if that draft has been discarded.
-	rewrites *simplelru.LRU[tree.Key, struct{}]
 }
 
 // New returns a Judge, of which nothing may be asked about programs before Load.
 func New(cfg Config) *Judge {
-	cfg.host()
-	return &Judge{cfg: cfg, core: cfg.Core, rules: cfg.Rules, Looks: &ahead.Looks{Processes: cfg.Processes}, privacy: newPrivacy(), taint: newTaint(), office: newOffice(), jobs: newJobs(), misled: finished.Errors{}, rewrites: newLRU[tree.Key, struct{}](maxRecent)}
+	return &Judge{cfg: cfg, core: cfg.Core, rules: cfg.Rules, privacy: newPrivacy(), taint: newTaint(), office: newOffice(), jobs: newJobs(), misled: finished.Errors{}}
 }
 
 // Program returns the program that a process is.
@@ -113,10 +107,8 @@ func newLRU[K comparable, V any](size int) *simplelru.LRU[K, V] {
 	return lru
 }
 
-func (j *Judge) statusOf(p Process) finished.Status { return statusIn(j.Looks, p) }
-
-func statusIn(processes vfs.Processes, p Process) finished.Status {
-	watch := processes.Watch(p)
+func (j *Judge) statusOf(p Process) finished.Status {
+	watch := j.cfg.Processes.Watch(p)
 	defer watch.Close()
 	return watch.Status()
 }

@@ -5,7 +5,6 @@ import (
 
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 
-	"vouch/internal/device/ahead"
 	"vouch/internal/device/held"
 	"vouch/internal/device/seen"
 	"vouch/internal/device/seenfile"
@@ -24,20 +23,16 @@ type knowledge struct {
 }
 
 // Load brings back what the programs that outlived the last run know, and what is remembered of held files.
-// forgotWork says that the state lacks changes which were made on it.
-func (j *Judge) Load(indexIsInDoubt, forgotWork bool) {
+func (j *Judge) Load(indexIsInDoubt bool) {
 	j.held.Removed = held.DecodeRemoved(j.cfg.Index.Get(j.cfg.Tables.Removed.Key()))
 	j.knowledge = knowledge{tick: j.newTicker(), births: newLRU[uint64, birth](maxBirths), rereadings: map[*Handle]*seen.Rereading{}}
-	j.seen = seen.NewTable(j.Looks.Describe, j.tick, j.log)
+	j.seen = seen.NewTable(j.cfg.Processes.Describe, j.tick, j.log)
 	file, entries, whole := seenfile.Open(j.cfg.Homes)
 	j.seenFile = file
 	j.seen.Load(entries)
 	hasRun := j.cfg.Tables.HasRun.Key()
 	if isFirstRun := !indexIsInDoubt && j.cfg.Index.Get(hasRun) == nil; !whole && !j.importViews(indexIsInDoubt) && !isFirstRun {
 		j.seen.LoseRecords(j.cfg.Processes.Running(), j.cfg.Self)
-	}
-	if (forgotWork || file.WentBack) && !indexIsInDoubt { // A rebuild catches up before it shows anything.
-		j.seen.GoBack()
 	}
 	j.cfg.Index.Put(hasRun, tree.Present)
 	j.seenFile.Rewrite(j.liveEntries())
@@ -109,21 +104,17 @@ func (j *Judge) latestStamp() int64 {
 
 func (j *Judge) log(e seen.Entry) {
 	if j.seenFile.Append(e); j.seenFile.NeedsRewrite() {
-		j.seenFile.Rewrite(j.seen.Entries())
+		j.seenFile.Rewrite(j.liveEntries())
 	}
 }
 
-// Prune forgets the programs that have ended. It unlocks the core meanwhile.
-func (j *Judge) Prune() {
-	j.Looks.Take(ahead.Plan{Described: j.seen.Processes(), IsKnown: func(Process) bool { return true }}, j.core.Unlocked)
-	j.seen.Prune()
-}
-
-// liveEntries is for the start and the end, when no call waits.
 func (j *Judge) liveEntries() []seen.Entry {
-	j.seen.Prune()
+	j.Prune()
 	return j.seen.Entries()
 }
+
+// Prune forgets the programs that have ended.
+func (j *Judge) Prune() { j.seen.Prune() }
 
 // Close stores what the others know.
 func (j *Judge) Close() { j.seenFile.Close(j.liveEntries()) }

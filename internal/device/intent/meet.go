@@ -16,7 +16,6 @@ import (
 
 // meet runs before a program's call on a file is judged. If a colleague has put the file behind
 // a path by which the program knows another, its content is the colleague's, as if they had moved the file itself.
-// So is what an old disk has put there.
 func (j *Judge) meet(program *seen.Program, e tree.File) {
 	if e.Kind != wire.Kind_FILE || e.Saved == nil {
 		return
@@ -28,7 +27,7 @@ func (j *Judge) meet(program *seen.Program, e tree.File) {
 	if ways[0].Until = t.Arrived; t.Arrived == e.Saved.ArrivedNs { // No directory has brought it here.
 		ways = ways[1:]
 	}
-	if program.Mistakes(t, ways) || program.KnowsAnotherState(t) {
+	if program.Mistakes(t, ways) {
 		j.markAsTheirs(e)
 	}
 }

@@ -12,6 +12,9 @@ import (
 // Reads from the kernel's cache never get here, so an open counts as reading. For a stale program
 // it does not: editors also open a file to lock it, to back it up or to save it. Its reads are watched.
 
+// Inquire runs before a process opens a file to read it. It may unlock the core.
+func (j *Judge) Inquire(p Process) { j.Program(p).Inquire(j.core.Unlocked) }
+
 // OpenToRead follows Open for a handle that could read, and reports whether Read must hear of each read.
 func (j *Judge) OpenToRead(h *Handle) (isWatched bool) {
 	n, w, program := h.Inode, h.Inode.Draft(), j.Program(h.Opener)
@@ -19,7 +22,6 @@ func (j *Judge) OpenToRead(h *Handle) (isWatched bool) {
 		f, _ := n.Names()
 		t := seen.Target{Path: j.pathOf(f, lost.Place), File: lost.Entry, Version: entry.VersionOf(lost.Saved)}
 		copy(t.Revision[:], lost.Parent)
-		j.noteMissed(j.core.Get(f.Key(lost.Entry)), t)
 		j.noteRead(program, n, lost.Place, t)
 	}
 	for _, e := range j.entriesOf(n) {
@@ -32,46 +34,20 @@ func (j *Judge) OpenToRead(h *Handle) (isWatched bool) {
 			t.Version = seen.Version{} // It shows a stale save.
 		}
 		j.leftBy.Remove(e.Key) // If it has just been moved away, what takes its name may be made from it.
-		if isMade := h.Writable() && size == 0 && (w == nil || w.Changes == 0); e.IsPrivate() && e.Place != nil && !isMade && h.Opener != seen.Machine {
+		if isMade := h.Writable() && size == 0 && (w == nil || w.Changes == 0); e.IsPrivate() && e.Place != nil && !isMade {
 			j.sources.Note(program, e.Folder.Key(e.Place.Directory), string(e.Place.Name))
 		}
 		j.takeIn(program, e)
 		stale := program.Stale(t, seen.Replace)
 		switch {
 		case j.isPartOfOfficeSave(h, e, stale), stale && w.hidesLastSave():
-		case (stale || program.MustShowReading(t, h.Writable())) && size > 0 && !isWatched:
-			j.rereadings[h], isWatched = program.Reread(t, string(e.Place.GetName()), size).ForWriting(h.Writable()), true
+		case stale && size > 0 && !isWatched:
+			j.rereadings[h], isWatched = program.Reread(t, string(e.Place.GetName()), size), true
 		default:
 			j.noteRead(program, n, e.Place, t)
-			w.noteReader(program, t)
 		}
 	}
 	return isWatched
-}
-
-// maxDraftReaders bounds what a file costs that stays open or held.
-const maxDraftReaders = 64
-
-// draftReader has opened a draft, whose content has no sum yet. It was recorded as knowing the save beneath.
-type draftReader struct {
-	program *seen.Program
-	noted   seen.Target
-	changes uint64
-}
-
-func (w *Draft) noteReader(program *seen.Program, noted seen.Target) {
-	if w != nil {
-		w.readers = append(w.readers[max(0, len(w.readers)+1-maxDraftReaders):], draftReader{program, noted, w.Changes})
-	}
-}
-
-// creditReaders runs once a draft is an entry's save. Whoever opened it after its last change has read that save.
-func (j *Judge) creditReaders(w *Draft, e tree.File) {
-	for _, r := range w.readers {
-		if r.changes == w.Changes && r.noted.File == e.ID {
-			r.program.CorrectReading(r.noted, j.TargetOf(e))
-		}
-	}
 }
 
 // OpenEarlier hears that a process has opened an earlier revision of a file, which is shown beside it.
@@ -79,16 +55,7 @@ func (j *Judge) OpenEarlier(p Process, e tree.File, earlier *entry.Stored) {
 	if e.Exists() {
 		t := seen.Target{Path: j.pathOf(e.Folder, e.Place), File: e.ID, Version: entry.VersionOf(earlier)}
 		copy(t.Revision[:], earlier.Parent)
-		j.noteMissed(e, t)
 		j.Program(p).Read(t)
-	}
-}
-
-// noteMissed runs before a program is shown what a file no longer holds. Sync may have brought back
-// a save of this device's own, which is then as new to that program as a colleague's.
-func (j *Judge) noteMissed(e tree.File, shown seen.Target) {
-	if e.Exists() && e.Saved != nil && !e.Saved.Foreign && entry.SumOf(e.Saved.Content) != shown.Content {
-		j.CountAsTheirs(e)
 	}
 }
 

@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"vouch/internal/device/aftermath"
-	"vouch/internal/device/entry"
 	"vouch/internal/device/finished"
 	"vouch/internal/device/held"
 	"vouch/internal/device/seen"
@@ -25,7 +24,6 @@ func (j *Judge) Examine(n Inode, accepted bool, isOver func() bool) {
 	if isOver() && accepted {
 		w.Survey, w.Marks = nil, finished.Marks{}
 	} else if isOver() {
-		j.holdForMachine(n)
 		j.checkEnd(n)
 	}
 }
@@ -60,7 +58,7 @@ func (j *Judge) noteHold(n Inode, writer *seen.Program) {
 	if e := j.entryOf(n); writer != nil && n.Draft().Held != held.ForJournal {
 		j.held.Holds.Note(held.Hold{
 			Inode: n.Number(), Name: string(e.Place.Name), Writer: writer, Lasts: lasts,
-			Record: &n.Draft().Record, File: e.ID, Before: entry.SumOf(e.Saved.GetContent()), SizeBefore: int64(e.Saved.GetContent().GetSize()),
+			Record: &n.Draft().Record, File: e.ID, SizeBefore: int64(e.Saved.GetContent().GetSize()),
 		})
 	}
 }
@@ -73,10 +71,6 @@ func (j *Judge) Seal(n Inode, w *Draft, content *wire.Content) (bornNs int64) {
 	if w.isUnheld && w.Held == "" {
 		j.unheld.Add(n.Number(), struct{}{})
 	}
-	if e := j.entryOf(n); len(j.held.Holds) > 0 && e.GetSaved().GetContent().GetSize() > 0 {
-		j.held.Holds.NoteReplacing(e.ID, entry.SumOf(e.Saved.Content))
-	}
-	j.noteMachinesSave(n)
 	j.noteBackup(w.Author, n, content)
 	born, _ := j.births.Peek(n.Number())
 	return born.tick
@@ -87,9 +81,6 @@ func (j *Judge) MarkSave(n Inode, w *Draft) {
 	shape, entries := w.Survey.Found(), j.entriesOf(n)
 	if len(entries) == 0 {
 		return
-	}
-	for _, e := range entries {
-		j.creditReaders(w, e)
 	}
 	w.Marks.Add(j.held.Holds.Misgiving(entries[0].ID, &w.Record, j.savedSize(n)))
 	if j.held.Holds.NoteSave(n.Number(), entries[0].ID); shape.ProvesWhole && !shape.IsComplete {

@@ -12,13 +12,12 @@ import (
 	"vouch/internal/device/finished"
 	"vouch/internal/device/habits"
 	"vouch/internal/device/held"
-	"vouch/internal/device/seen"
 	"vouch/internal/device/sharing"
 	"vouch/internal/device/tree"
 	"vouch/internal/wire"
 )
 
-// A save is held if its program wrote it while reading a held file, or just after. The Machine is many programs, so only its copies are.
+// A save is held if its program wrote it while reading a held file, or just after.
 
 type taint struct {
 	held held.Memory
@@ -83,14 +82,14 @@ func (j *Judge) noteIgnoredCopyRead(h *Handle) {
 
 // noteIntake leaves out a program that is older than the held file's writer: it was not started to work on that file.
 func (j *Judge) noteIntake(h *Handle) {
-	if h.Use != nil || h.Opener == seen.Machine || !j.mayLeave(h.Inode) {
+	if h.Use != nil || !j.mayLeave(h.Inode) {
 		return
 	}
 	begunBy := h.Inode.Draft().begunBy
 	if begunBy == 0 && j.cfg.Self != 0 {
 		begunBy = j.Program(j.cfg.Self).Started()
 	}
-	if info, _ := j.Looks.Describe(h.Opener); info.Started >= begunBy && !info.IsShell && !info.IsVersionControl {
+	if info, _ := j.cfg.Processes.Describe(h.Opener); info.Started >= begunBy && !info.IsShell && !info.IsVersionControl {
 		j.held.Intakes.Note(finished.ID(h.Opener), h.Inode.Number(), j.look(h.Opener))
 	}
 }
@@ -116,7 +115,7 @@ func (j *Judge) look(p Process) held.Look {
 }
 
 func (j *Judge) pairHeldInput(input, output *Handle) {
-	if output.Use == nil || input.Opener == seen.Machine || output.Inode == input.Inode || !input.Inode.Draft().StaysHeld() {
+	if output.Use == nil || output.Inode == input.Inode || !input.Inode.Draft().StaysHeld() {
 		return
 	}
 	isOutput := func(h *Handle) bool { return h == output }
@@ -124,14 +123,14 @@ func (j *Judge) pairHeldInput(input, output *Handle) {
 		return
 	}
 	if input.Flushed { // The release of either may be on its way.
-		watch := j.Looks.Watch(input.Opener)
+		watch := j.cfg.Processes.Watch(input.Opener)
 		defer watch.Close()
 		if !watch.MayHaveOpen(input.Inode.Number()) {
 			return
 		}
 	}
 	// A repository that lacked some of its own files would be damaged for everyone.
-	if info, _ := j.Looks.Describe(input.Opener); !info.IsVersionControl {
+	if info, _ := j.cfg.Processes.Describe(input.Opener); !info.IsVersionControl {
 		output.Use.NoteHeldInput(finished.ID(input.Opener))
 		output.Use.NoteHeldStep(finished.ID(info.Parent))
 	}
@@ -145,7 +144,7 @@ func (j *Judge) placeWriter(h *Handle) {
 
 func (j *Judge) place(p Process) held.Program {
 	const ancestors = 3
-	info, _ := j.Looks.Describe(p)
+	info, _ := j.cfg.Processes.Describe(p)
 	command := j.statusOf(p).Command
 	program := held.Program{
 		Line: []finished.ID{finished.ID(p)}, Group: finished.ID(info.Group),
@@ -153,7 +152,7 @@ func (j *Judge) place(p Process) held.Program {
 	}
 	for info.Parent > 1 && len(program.Line) <= ancestors {
 		program.Line = append(program.Line, finished.ID(info.Parent))
-		info, _ = j.Looks.Describe(info.Parent)
+		info, _ = j.cfg.Processes.Describe(info.Parent)
 	}
 	return program
 }

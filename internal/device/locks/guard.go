@@ -8,7 +8,6 @@ import (
 	"syscall"
 	"time"
 
-	"vouch/internal/device/deferral"
 	"vouch/internal/device/ignore"
 	"vouch/internal/device/index"
 	"vouch/internal/device/report"
@@ -18,15 +17,11 @@ import (
 
 // Core is what a Guard asks of the file system.
 type Core interface {
-	tree.Host
+	tree.Tree
 	// ShowLock has the kernel drop a file's attributes, which show another device's lock. The core is locked.
 	ShowLock(tree.Key)
-	Deferral(*tree.Folder) *deferral.State
-	IsOpenForWriting(tree.Key) bool
-	// NeedsJournal reports a database that is held for its journal.
-	NeedsJournal(tree.File) bool
-	IsInTransaction(tree.File) bool
-	IsBehind(tree.Key) bool
+	// Standing is that of Files, with the core locked.
+	Standing(File) Standing
 	// ReadSettings returns the last save of the file at a place, if there is one. The core is not locked.
 	ReadSettings(*tree.Folder, *wire.Place) ([]byte, *wire.Content, error)
 }
@@ -174,7 +169,7 @@ func (g *Guard) List() (list []report.Lock, problems []report.Problem) {
 			}
 		})
 		tree.InChunks(g.core, all, func(lock *wire.Lock) {
-			s := g.Standing(File{Folder: f.Id, ID: lock.File, Place: lock.Place})
+			s := g.core.Standing(File{Folder: f.Id, ID: lock.File, Place: lock.Place})
 			list = append(list, report.Lock{Path: s.Path, Device: lock.Device, User: lock.User, Since: time.Unix(0, lock.TimeNs).UTC(), Automatic: lock.Automatic})
 			switch taken := (&TakenError{Lock: lock}).Error(); {
 			case !g.isForeign(lock):

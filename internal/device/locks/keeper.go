@@ -55,7 +55,6 @@ type Standing struct {
 	Unsent   bool   // It has changes that are not acknowledged.
 	Deferred string // Why the servers refuse those for now.
 	Behind   bool   // It has a newer revision than is shown.
-	ReadOnly bool   // The device may not write its folder.
 }
 
 func (s Standing) idle() bool { return !s.Open && !s.Drafted && !s.Unsent }

@@ -12,8 +12,6 @@ import (
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
-
-	"vouch/internal/device/vfs"
 )
 
 const (
@@ -22,7 +20,7 @@ const (
 	// pollFor is how long the reader stays awake after a request. Waking it
 	// costs more than most requests do, and they come in runs.
 	pollFor = 200 * time.Microsecond
-	// A program takes longer than that to fill its next large buffer, and a share's client to make its next call.
+	// A program takes longer than that to fill its next large buffer.
 	pollAfterLargeWrite = time.Millisecond
 	largeWrite          = 128 << 10
 	loneGap             = 20 * time.Millisecond
@@ -170,7 +168,7 @@ func (l *loop) yieldToLoneSave() {
 func (l *loop) serve(b buffer, size int) bool {
 	header, asked := (*fuse.InHeader)(unsafe.Pointer(&b.request()[0])), time.Now()
 	l.pollFor = pollFor
-	if _, isHosted := l.adapter.core.(vfs.Hosting); isHosted || size >= largeWrite {
+	if size >= largeWrite {
 		l.pollFor = pollAfterLargeWrite
 	}
 	var after chan struct{}
@@ -245,10 +243,9 @@ func isSlow(header *fuse.InHeader) bool {
 
 // answer returns the reply, which is empty for a request that takes none.
 func (l *loop) answer(b buffer, size int, asked time.Time) []byte {
-	request := (*fuse.InHeader)(unsafe.Pointer(&b.request()[0]))
-	header, fetches := *request, mayFetch(request) // That reads past the header.
+	header := *(*fuse.InHeader)(unsafe.Pointer(&b.request()[0]))
 	reply := l.handle(b, size, asked)
-	if fetches && !l.adapter.fetchers.claim(header.Unique) {
+	if mayFetch(&header) && !l.adapter.fetchers.claim(header.Unique) {
 		l.dropAnswer(&header, reply)
 		return nil
 	}

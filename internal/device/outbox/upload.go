@@ -10,8 +10,6 @@ import (
 const (
 	// uploadsAhead is how many of a folder's saves may upload before their turn to be committed.
 	uploadsAhead = 8
-	// mostHastened keeps a lost disk from asking about all its saves at once.
-	mostHastened = 256
 	// UnaskedBlocks is how many blocks of a file are sent without asking whether the servers have them.
 	UnaskedBlocks = 2
 )
@@ -58,13 +56,6 @@ func (b *Outbox[O]) NeedUpload(o O) {
 	o.pending().State = NeedsUpload
 	b.uploads = append(b.uploads, o)
 	b.Uploadable.Raise()
-}
-
-// Hasten has a save that may be damaged uploaded ahead of its turn, since only that tells whether it is lost.
-func (b *Outbox[O]) Hasten(o O) {
-	if p := o.pending(); p.State == Ready && !p.uploaded && len(p.Blocks) > 0 && p.from.MayUploadEarly() && len(b.uploads)+p.from.uploading < mostHastened {
-		b.NeedUpload(o)
-	}
 }
 
 // TakeUpload returns the next op to upload that the core does not hold back, or a nil Upload.

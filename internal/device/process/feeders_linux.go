@@ -30,7 +30,7 @@ func (w *watch) Feeders() map[finished.ID]finished.Watch {
 	w.table.mu.Lock()
 	defer w.table.mu.Unlock()
 	isFirst, searches := w.searches == 0, w.searches < maxSearches && w.pidfd >= 0
-	if w.hasJustSearched = searches; searches {
+	if searches {
 		w.searches++
 		w.findFeeders()
 	}
@@ -47,14 +47,6 @@ func (w *watch) Feeders() map[finished.ID]finished.Watch {
 		w.presumeProducers(found)
 	}
 	return found
-}
-
-func (w *watch) UndoFeeders() {
-	w.table.mu.Lock()
-	defer w.table.mu.Unlock()
-	if w.hasJustSearched {
-		w.searches, w.hasJustSearched = w.searches-1, false
-	}
 }
 
 func (w *watch) makesManyFiles() bool {

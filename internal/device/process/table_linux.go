@@ -108,19 +108,14 @@ func (t *Table) Closer(thread uint32) vfs.Closer {
 	defer t.mu.Unlock()
 	w := t.watch(p)
 	defer w.release()
-	if vfs.Process(thread) == p {
-		if stat, ok := t.stat(thread); ok && !stat.exiting {
-			w.identify(stat)
-			w.noteRedirection(stat)
-			w.keepVigil()
-			return vfs.Closer{Process: p, Status: w.named(stat.running())}
-		}
+	if stat, ok := t.stat(thread); ok && !stat.exiting && vfs.Process(thread) == p {
+		w.identify(stat)
+		w.noteRedirection(stat)
+		w.keepVigil()
+		return vfs.Closer{Process: p, Status: w.named(stat.running())}
 	}
 	status := w.status()
-	if status.State == finished.Running {
-		return vfs.Closer{Process: p, Status: status}
-	}
-	if stat, ok := t.stat(thread); ok && !stat.exiting {
+	if stat, ok := t.stat(thread); ok && !stat.exiting && status.State != finished.Running {
 		status = w.named(stat.running()) // It had asked to close the file before the others began to end.
 	}
 	return vfs.Closer{Process: p, Status: status}

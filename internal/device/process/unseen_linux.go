@@ -97,7 +97,7 @@ func (w *watch) presumeProducers(feeders map[finished.ID]finished.Watch) {
 			p.seen = append(p.seen, known.id)
 		}
 	}
-	feeders[finished.Presumed] = &p
+	feeders[finished.Presumed] = p
 }
 
 // hasLostItsLeader needs no rights. A shell with job control puts each pipeline in the group of its first program.

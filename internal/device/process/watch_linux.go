@@ -26,27 +26,26 @@ type watch struct {
 	serial     uint64 // Unique since the boot. Zero before Linux 6.9.
 	references int
 
-	announced *finished.Status // By the process connector, or to any look before its parent's wait.
+	announced *finished.Status // By the process connector, or to a vigil.
 	hasVigil  bool
 	missed    time.Time // When it was first found to be gone with no status.
 
 	identity
 
-	feeders         []*watch
-	neighbours      []*watch // Started just before it, if its pipes are hidden.
-	step            *watch   // Of a feeder: its child that was seen last.
-	stepFeeders     []*watch // The pipeline before that, nearest first, if it writes the feeder's output.
-	stumbled        bool     // An earlier step failed.
-	feedsSince      uint64   // In ticks.
-	followers       int      // The files that depend on it, as a feeder.
-	isFollowed      bool
-	pause           time.Duration // Before the last look at it.
-	searches        int
-	hasJustSearched bool
-	starter         *watch // The one of its feeders that started it.
-	startersPipe    string
-	startersEnd     int
-	output          output
+	feeders      []*watch
+	neighbours   []*watch // Started just before it, if its pipes are hidden.
+	step         *watch   // Of a feeder: its child that was seen last.
+	stepFeeders  []*watch // The pipeline before that, nearest first, if it writes the feeder's output.
+	stumbled     bool     // An earlier step failed.
+	feedsSince   uint64   // In ticks.
+	followers    int      // The files that depend on it, as a feeder.
+	isFollowed   bool
+	pause        time.Duration // Before the last look at it.
+	searches     int
+	starter      *watch // The one of its feeders that started it.
+	startersPipe string
+	startersEnd  int
+	output       output
 }
 
 // watch returns a new reference to the watch of the process that has an id now.
@@ -113,13 +112,10 @@ func (w *watch) isReaped() bool {
 
 func (w *watch) status() finished.Status {
 	if w.pidfd < 0 {
-		return finished.Status{State: finished.Unknown, Missed: w.id != 0, Unwatched: true}
+		return finished.Status{State: finished.Unknown, Missed: w.id != 0}
 	}
 	known, status := w.identity, w.look()
 	if !w.isReaped() { // So the id was still its own.
-		if status.State != finished.Running && !status.Provisional {
-			w.announced = &finished.Status{State: status.State, Code: status.Code, Signal: status.Signal}
-		}
 		return w.named(status)
 	}
 	w.identity = known

@@ -1,14 +1,11 @@
 package record
 
 import (
-	"bufio"
 	"bytes"
 	"cmp"
 	"encoding/binary"
 	"fmt"
-	"io"
 	"maps"
-	"math"
 	"slices"
 
 	"vouch/internal/wire"
@@ -24,7 +21,6 @@ const (
 )
 
 func appendFrame(frames []byte, entry *Entry) []byte {
-	entry = entry.unfolded()
 	size, start := entry.SizeVT(), len(frames)
 	frames = append(frames, make([]byte, headerSize+size)...)
 	frame := frames[start:]
@@ -38,26 +34,20 @@ func appendFrame(frames []byte, entry *Entry) []byte {
 
 func frameSum(frame []byte) uint32 { return Sum(frame[headerSize:]) ^ uint32(frame[3]) }
 
-// nextFrame is a bufio.SplitFunc that finds the sound frames.
-func nextFrame(data []byte, atEnd bool) (passed int, frame []byte, _ error) {
-	for ; ; passed++ {
-		at := bytes.Index(data[passed:], []byte(magic))
-		if at < 0 {
-			return max(passed, len(data)-len(magic)), nil, nil
+// nextFrame returns the first sound frame and what follows it.
+func nextFrame(data []byte) (frame, rest []byte) {
+	for {
+		at := bytes.Index(data, []byte(magic))
+		if at < 0 || len(data)-at < headerSize {
+			return nil, nil
 		}
-		passed += at
-		rest := data[passed:]
-		if len(rest) < headerSize {
-			return passed, nil, nil
-		}
-		end := headerSize + int(binary.LittleEndian.Uint32(rest[4:]))
-		if end > len(rest) && !atEnd {
-			return passed, nil, nil
-		}
+		data = data[at:]
+		end := headerSize + int64(binary.LittleEndian.Uint32(data[4:]))
 		// Zeros after the magic would pass for an empty frame of version zero.
-		if end > headerSize && end <= len(rest) && frameSum(rest[:end]) == binary.LittleEndian.Uint32(rest[8:]) {
-			return passed + end, rest[:end], nil
+		if end > headerSize && end <= int64(len(data)) && frameSum(data[:end]) == binary.LittleEndian.Uint32(data[8:]) {
+			return data[:end], data[end:]
 		}
+		data = data[1:]
 	}
 }
 
@@ -73,20 +63,15 @@ type Replayed struct {
 
 // Replay folds a journal into its drafts, oldest first. An entry with no id
 // keeps the last order, so that none is used again once its draft is forgotten.
-func Replay(journal io.Reader) (_ []*Replayed, lastOrder uint64, soundBytes int64, err error) {
-	drafts, frames := map[uint64]*Replayed{}, bufio.NewScanner(journal)
-	frames.Buffer(make([]byte, 256<<10), math.MaxInt)
-	for frames.Split(nextFrame); frames.Scan(); {
-		frame := frames.Bytes()
-		if soundBytes += int64(len(frame)); frame[3] != formatVersion {
-			return nil, 0, 0, fmt.Errorf("the journal of drafts has format %d; this build reads %d", frame[3], formatVersion)
+func Replay(data []byte) (_ []*Replayed, lastOrder uint64, err error) {
+	drafts := map[uint64]*Replayed{}
+	for frame, rest := nextFrame(data); frame != nil; frame, rest = nextFrame(rest) {
+		if frame[3] != formatVersion {
+			return nil, 0, fmt.Errorf("the journal of drafts has format %d; this build reads %d", frame[3], formatVersion)
 		}
 		entry := new(Entry)
 		if entry.UnmarshalVT(frame[headerSize:]) != nil || !entry.valid() {
 			continue
-		}
-		for _, f := range entry.frozen() {
-			f.fold()
 		}
 		switch draft := drafts[entry.Id]; {
 		case entry.Id == 0:
@@ -107,7 +92,7 @@ func Replay(journal io.Reader) (_ []*Replayed, lastOrder uint64, soundBytes int6
 			draft.Forked = draft.Forked || entry.Fork
 		}
 	}
-	return oldestFirst(drafts), lastOrder, soundBytes, frames.Err()
+	return oldestFirst(drafts), lastOrder, nil
 }
 
 func oldestFirst[D interface{ GetOrder() uint64 }](drafts map[uint64]D) []D {

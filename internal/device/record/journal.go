@@ -46,15 +46,32 @@ type Journal struct {
 
 // Read replays the journal called name. It is whole if it exists and holds nothing but sound frames.
 func Read(fsys disk.FS, name string) (drafts []*Replayed, lastOrder uint64, whole bool, err error) {
-	file, err := patient.Open(fsys, name)
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil, 0, false, nil
-	} else if err != nil {
+	data, err := readAll(fsys, name)
+	if err != nil {
 		return nil, 0, false, err
 	}
+	sound := 0
+	for frame, rest := nextFrame(data); frame != nil; frame, rest = nextFrame(rest) {
+		sound += len(frame)
+	}
+	drafts, lastOrder, err = Replay(data)
+	return drafts, lastOrder, data != nil && sound == len(data), err
+}
+
+// readAll returns nil if there is no journal.
+func readAll(fsys disk.FS, name string) ([]byte, error) {
+	file, err := patient.Open(fsys, name)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	} else if err != nil {
+		return nil, err
+	}
 	defer file.Close()
-	drafts, lastOrder, sound, err := Replay(io.NewSectionReader(file, 0, file.Size()))
-	return drafts, lastOrder, sound == file.Size(), err
+	data := make([]byte, file.Size())
+	if _, err := io.ReadFull(io.NewSectionReader(file, 0, file.Size()), data); err != nil {
+		return nil, err
+	}
+	return data, nil
 }
 
 // Resume replaces the journal called name with one that holds drafts. If the

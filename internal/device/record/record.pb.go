@@ -161,7 +161,6 @@ type Frozen struct {
 	Hashes        []byte                 `protobuf:"bytes,3,opt,name=hashes,proto3" json:"hashes,omitempty"`
 	Sums          []byte                 `protobuf:"bytes,4,opt,name=sums,proto3" json:"sums,omitempty"`
 	Partial       bool                   `protobuf:"varint,5,opt,name=partial,proto3" json:"partial,omitempty"`
-	Sheets        [][]byte               `protobuf:"bytes,6,rep,name=sheets,proto3" json:"sheets,omitempty"` // As in vouch.Content.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -229,13 +228,6 @@ func (x *Frozen) GetPartial() bool {
 		return x.Partial
 	}
 	return false
-}
-
-func (x *Frozen) GetSheets() [][]byte {
-	if x != nil {
-		return x.Sheets
-	}
-	return nil
 }
 
 // Draft is all that is known about one draft, from creation until it is forgotten.
@@ -653,14 +645,13 @@ const file_record_proto_rawDesc = "" +
 	"\x05Label\x12\x16\n" +
 	"\x06folder\x18\x01 \x01(\x06R\x06folder\x12\x12\n" +
 	"\x04file\x18\x02 \x01(\x06R\x04file\x12\x12\n" +
-	"\x04path\x18\x03 \x01(\fR\x04pathJ\x04\b\x04\x10\x05\"\x8e\x01\n" +
+	"\x04path\x18\x03 \x01(\fR\x04pathJ\x04\b\x04\x10\x05\"v\n" +
 	"\x06Frozen\x12\x12\n" +
 	"\x04body\x18\x01 \x01(\x06R\x04body\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x04R\x04size\x12\x16\n" +
 	"\x06hashes\x18\x03 \x01(\fR\x06hashes\x12\x12\n" +
 	"\x04sums\x18\x04 \x01(\fR\x04sums\x12\x18\n" +
-	"\apartial\x18\x05 \x01(\bR\apartial\x12\x16\n" +
-	"\x06sheets\x18\x06 \x03(\fR\x06sheets\"\xec\x04\n" +
+	"\apartial\x18\x05 \x01(\bR\apartial\"\xec\x04\n" +
 	"\x05Draft\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x14\n" +
 	"\x05order\x18\x02 \x01(\x04R\x05order\x12\x10\n" +

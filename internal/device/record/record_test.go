@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"encoding/binary"
 	"testing"
-	"testing/iotest"
 
 	"github.com/stretchr/testify/require"
 
@@ -28,7 +27,7 @@ func frames(id uint64, entries ...*Entry) [][]byte {
 }
 
 func replay(t *testing.T, frames ...[]byte) []*Replayed {
-	drafts, _, _, err := Replay(iotest.OneByteReader(bytes.NewReader(bytes.Join(frames, nil))))
+	drafts, _, err := Replay(bytes.Join(frames, nil))
 	require.NoError(t, err)
 	return drafts
 }
@@ -74,7 +73,7 @@ func TestANewerFormatIsRefused(t *testing.T) {
 	frame := frames(1)[0]
 	frame[3]++
 	binary.LittleEndian.PutUint32(frame[8:], frameSum(frame))
-	_, _, _, err := Replay(bytes.NewReader(frame))
+	_, _, err := Replay(frame)
 	require.ErrorContains(t, err, "format 2")
 }
 
@@ -104,7 +103,7 @@ func FuzzReplay(f *testing.F) {
 		if entry := new(Entry); entry.UnmarshalVT(payload) == nil {
 			journal = appendFrame(journal, entry)
 		}
-		drafts, _, _, _ := Replay(bytes.NewReader(journal))
+		drafts, _, _ := Replay(journal)
 		for _, draft := range drafts {
 			at, end := int64(0), min(draft.Current.Size, 3*wire.BlockSize)
 			for run := range draft.Current.Runs(0, end) {

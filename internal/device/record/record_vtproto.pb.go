@@ -89,15 +89,6 @@ func (m *Frozen) CloneVT() *Frozen {
 		copy(tmpBytes, rhs)
 		r.Sums = tmpBytes
 	}
-	if rhs := m.Sheets; rhs != nil {
-		tmpContainer := make([][]byte, len(rhs))
-		for k, v := range rhs {
-			tmpBytes := make([]byte, len(v))
-			copy(tmpBytes, v)
-			tmpContainer[k] = tmpBytes
-		}
-		r.Sheets = tmpContainer
-	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -288,15 +279,6 @@ func (this *Frozen) EqualVT(that *Frozen) bool {
 	}
 	if this.Partial != that.Partial {
 		return false
-	}
-	if len(this.Sheets) != len(that.Sheets) {
-		return false
-	}
-	for i, vx := range this.Sheets {
-		vy := that.Sheets[i]
-		if string(vx) != string(vy) {
-			return false
-		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -624,15 +606,6 @@ func (m *Frozen) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
-	}
-	if len(m.Sheets) > 0 {
-		for iNdEx := len(m.Sheets) - 1; iNdEx >= 0; iNdEx-- {
-			i -= len(m.Sheets[iNdEx])
-			copy(dAtA[i:], m.Sheets[iNdEx])
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Sheets[iNdEx])))
-			i--
-			dAtA[i] = 0x32
-		}
 	}
 	if m.Partial {
 		i--
@@ -1162,12 +1135,6 @@ func (m *Frozen) SizeVT() (n int) {
 	}
 	if m.Partial {
 		n += 2
-	}
-	if len(m.Sheets) > 0 {
-		for _, b := range m.Sheets {
-			l = len(b)
-			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
-		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1798,38 +1765,6 @@ func (m *Frozen) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Partial = bool(v != 0)
-		case 6:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Sheets", wireType)
-			}
-			var byteLen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				byteLen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if byteLen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + byteLen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.Sheets = append(m.Sheets, make([]byte, postIndex-iNdEx))
-			copy(m.Sheets[len(m.Sheets)-1], dAtA[iNdEx:postIndex])
-			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -43,7 +43,6 @@ type Stock struct {
 	isSweeping bool
 	departed   *simplelru.LRU[wire.Hash, *tree.Folder] // The blocks of files that were deleted here.
 	onDemand   *simplelru.LRU[wire.Hash, *tree.Folder] // Those of files on demand that were opened, which have no holder.
-	spliced    *simplelru.LRU[wire.Hash, tree.Key]     // The file in which each block's bytes were found.
 	opened     []opening
 }
 
@@ -61,8 +60,7 @@ type kept struct {
 func New(core Core, room func() int64) *Stock {
 	departed, _ := simplelru.NewLRU[wire.Hash, *tree.Folder](maxDeparted, nil) // It only fails for a bad size.
 	onDemand, _ := simplelru.NewLRU[wire.Hash, *tree.Folder](maxDeparted, nil)
-	spliced, _ := simplelru.NewLRU[wire.Hash, tree.Key](maxDeparted, nil)
-	return &Stock{core: core, room: room, spliced: spliced, departed: departed, onDemand: onDemand}
+	return &Stock{core: core, room: room, departed: departed, onDemand: onDemand}
 }
 
 // Changed hears of every change to an entry.

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"vouch/internal/clock"
-	"vouch/internal/device/content"
 	"vouch/internal/device/entry"
 	"vouch/internal/device/outbox"
 	"vouch/internal/device/sharing"
@@ -97,8 +96,6 @@ func (s *Stock) movingOut(to *tree.Folder) *tree.Folder {
 
 // Splicer returns the Splice of an upload for a file.
 func (s *Stock) Splicer(k tree.Key, upload *outbox.Upload) func(outbox.Block, []byte) *wire.Splice {
-	var finding clock.Mutex
-	var tail *splice.Tail
 	return func(block outbox.Block, data []byte) (found *wire.Splice) {
 		var searches []search
 		s.core.Locked(func() {
@@ -112,50 +109,12 @@ func (s *Stock) Splicer(k tree.Key, upload *outbox.Upload) func(outbox.Block, []
 		for _, in := range searches {
 			if found == nil && in.misses.Allows(block.Index) {
 				found = in.find(block, data, size)
-				if in.misses.Note(found != nil) {
-					s.core.Locked(func() { s.spliced.Add(block.Hash, in.Key) })
-				}
+				in.misses.Note(found != nil)
 			}
 			in.version.Close()
 		}
-		if found == nil && !slices.ContainsFunc(searches, func(in search) bool { return in.Key == k }) {
-			finding.Lock()
-			defer finding.Unlock()
-			if tail == nil {
-				tail = new(s.tailOf(k, upload.Blocks[len(upload.Blocks)-1]))
-			}
-			return tail.Splice(block.Index, block.Hash, data)
-		}
 		return found
 	}
-}
-
-// tailOf compares a file's save, if it ends in some block, with the revision that the servers have.
-func (s *Stock) tailOf(k tree.Key, last outbox.Block) splice.Tail {
-	var old, saved *wire.Content
-	var version *content.Version
-	s.core.Locked(func() {
-		e := s.core.Get(k)
-		old, saved = e.GetRemote().GetContent(), e.GetSaved().GetContent()
-		if old.GetSize() > wire.BlockSize && saved.GetSize() != old.Size && wire.BlockCount(saved.GetSize()) == last.Index+1 && saved.BlockHash(last.Index) == last.Hash {
-			version, _ = s.core.OpenStored(k, e.Saved) // Without it, the blocks go whole.
-		}
-	})
-	if version == nil {
-		return splice.Tail{}
-	}
-	defer version.Close()
-	return splice.FindTail(old, version.ReaderAt(s.core.LocalContext()), saved.Size)
-}
-
-// MadeFrom returns the other file of its folder that an op's blocks were spliced from, or zero.
-func (s *Stock) MadeFrom(f *tree.Folder, q *entry.Queued) uint64 {
-	for _, block := range q.Blocks {
-		if from, found := s.spliced.Peek(q.Op.Content.BlockHash(int(block))); found && from.Folder == f && from.ID != q.Entry {
-			return from.ID
-		}
-	}
-	return 0
 }
 
 type search struct {

@@ -52,11 +52,7 @@ type Book struct {
 	folders map[*tree.Folder]*folder
 	// undecided holds the new files that wait for rules to be read, which it names, or to stand.
 	undecided map[tree.Key]*rulesFile
-	also      func(path string, isDir bool) bool
 }
-
-// AlsoIgnore adds a rule of the device's own to those of every folder.
-func (b *Book) AlsoIgnore(matches func(path string, isDir bool) bool) { b.also = matches }
 
 // folder is a folder's own rules, and those of its subdirectories.
 type folder struct {

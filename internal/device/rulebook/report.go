@@ -50,12 +50,6 @@ func (b *Book) unshared(f *tree.Folder) (tops []tree.File, count int) {
 	return tops, count
 }
 
-// CountUnshared is what Report would count.
-func (b *Book) CountUnshared(f *tree.Folder) int {
-	_, count := b.unshared(f)
-	return count
-}
-
 // withContents adds what is in some directories, unless that is too much to list.
 func (b *Book) withContents(tops []tree.File) []tree.File {
 	listed := tops

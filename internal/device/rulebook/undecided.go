@@ -3,12 +3,9 @@ package rulebook
 import (
 	"cmp"
 	"slices"
-	"strings"
 
 	"vouch/internal/device/ignore"
-	"vouch/internal/device/sharing"
 	"vouch/internal/device/tree"
-	"vouch/internal/wire"
 )
 
 // A new file waits until the rules that may reach it have been read.
@@ -26,39 +23,13 @@ func (b *Book) isOnItsWay(r *rulesFile) bool { return b.isUnread(r) && r.problem
 func (b *Book) AreOnTheirWay(f *tree.Folder) bool { return slices.ContainsFunc(b.all(f), b.isOnItsWay) }
 
 // unreadAbove returns rules that a new entry must wait for, or nil. They do not wait for themselves.
-func (b *Book) unreadAbove(e tree.File) *rulesFile { return b.unreadAt(e.Folder, e.Place) }
-
-// AreUnreadAt reports whether a new file at a place would wait.
-func (b *Book) AreUnreadAt(f *tree.Folder, place *wire.Place) bool {
-	return b.unreadAt(f, place) != nil
-}
-
-func (b *Book) unreadAt(f *tree.Folder, place *wire.Place) *rulesFile {
-	for r, path := range b.above(f, place) {
+func (b *Book) unreadAbove(e tree.File) *rulesFile {
+	for r, path := range b.above(e.Folder, e.Place) {
 		if path != ignore.FileName && b.isUnread(r) {
 			return r
 		}
 	}
 	return nil
-}
-
-// MayKeep reports whether a new file at a path, which need not exist any more, would stay or wait. A backup goes by its original too.
-func (b *Book) MayKeep(f *tree.Folder, path string) bool {
-	if sharing.LooksSecret(path, false) {
-		return true
-	}
-	for r, directory, start := b.folders[f].top, f.Root().ID, 0; ; r = b.folders[f].nested[directory] {
-		if r != nil && (b.isUnread(r) || r.rules.At(b.now()).Match(path[start:], false) != sharing.None) {
-			return true
-		}
-		name, _, goesOn := strings.Cut(path[start:], "/")
-		next := b.core.At(f, tree.PlaceIn(directory, name))
-		if !goesOn || !next.Exists() {
-			original := sharing.Original(path)
-			return original != "" && !strings.HasSuffix(original, "/") && b.MayKeep(f, original)
-		}
-		directory, start = next.ID, start+len(name)+1
-	}
 }
 
 // AreBeingWritten reports whether an ignore file that reaches an entry has a draft which is not held.

@@ -25,7 +25,7 @@ func (p *Program) GoesOnFrom(earlier *Program, isScript func(Process) bool) bool
 	theirs := earlier.job()
 	for i, ours := range p.job() {
 		if j := slices.IndexFunc(theirs, func(q *Program) bool { return q.process == ours.process && q.info.Stamp == ours.info.Stamp }); j >= 0 {
-			return p.process != Machine && (i == 0 || j == 0 || p.info.Started >= earlier.info.Started && isScript(ours.process))
+			return i == 0 || j == 0 || p.info.Started >= earlier.info.Started && isScript(ours.process)
 		}
 	}
 	return false

@@ -22,7 +22,6 @@ type Rereading struct {
 	readAt          int64
 	isBackup        bool
 	hasFailed       bool
-	mayBeAnothers   bool // See Machine.
 }
 
 // Reread follows an open of a target on which p is stale. name is the last in its path.
@@ -81,7 +80,7 @@ func (r *Rereading) record() {
 	case r.isGlance(r.readTo):
 		r.program.Glance(r.target)
 	default:
-		if r.program.Read(r.target); r.program.outlet() == hidden || r.mayBeAnothers { // It may have been for a backup, so its save is marked.
+		if r.program.Read(r.target); r.program.outlet() == hidden { // It may have been for a backup, so its save is marked.
 			r.program.Glance(r.target)
 		}
 		if r.program.info.BacksUp && len(r.program.info.streams()) == 0 {

@@ -65,7 +65,6 @@ type Table struct {
 
 	programs  map[Process]*Program
 	pruneAt   int
-	wentBack  int64                                // See GoBack. Zero is never.
 	searching bool                                 // See searcher.
 	ownSaves  *simplelru.LRU[uint64, Version]      // By file.
 	ways      *simplelru.LRU[uint64, []Way]        // By the path that they lead to.
@@ -101,42 +100,17 @@ func (t *Table) Program(process Process) *Program {
 	return p
 }
 
-// IsFresh reports a process that was described just now.
-func (t *Table) IsFresh(process Process) bool {
-	return t.IsFreshSearcher(process) && (t.searching || !t.programs[process].isSketch)
-}
-
-// IsFreshSearcher is IsFresh for a lookup.
-func (t *Table) IsFreshSearcher(process Process) bool {
-	p := t.programs[process]
-	return p != nil && p.info.Stamp != 0 && t.now()-p.checked < reuseTime
-}
-
-// MeetSearcher makes it so.
-func (t *Table) MeetSearcher(process Process) { t.searcher(process) }
-
-// WillDescribe reports whether any other call by a process has it described.
-func (t *Table) WillDescribe(process Process) bool {
-	return !t.IsFresh(process) || t.programs[process].info.IsShell
-}
-
-// IsCrowded reports that Program will soon prune by itself.
-func (t *Table) IsCrowded() bool { return len(t.programs) >= t.pruneAt-32 }
-
-// Processes lists those that Prune describes.
-func (t *Table) Processes() []Process { return slices.Collect(maps.Keys(t.programs)) }
-
 // find learns a process's parent when it first meets it, since an orphan still works for the program that started it.
 func (t *Table) find(process Process, ancestors int) *Program {
-	p := t.programs[process]
-	if t.IsFresh(process) {
+	p, now := t.programs[process], t.now()
+	if p != nil && p.info.Stamp != 0 && now-p.checked < reuseTime && (t.searching || !p.isSketch) {
 		return p
 	}
 	info, alive := t.describe(process)
 	if p == nil || !p.is(info, alive) {
 		p = &Program{table: t, process: process}
 	}
-	if p.checked, p.isSketch = t.now(), t.searching; p.info.Stamp == 0 {
+	if p.checked, p.isSketch = now, t.searching; p.info.Stamp == 0 {
 		if p.info = info; !alive {
 			p.info.Stamp = gone
 		} else if info.Parent != 0 && ancestors > 0 {
@@ -212,7 +186,6 @@ func (t *Table) noteShown(target Target) {
 
 // Entry is one fact of a Table. With a process, it is about a record if Path is set, and else about that process's gaps.
 // With none, it is about a way from File to Path if that is set, and else about a save. Gaps.Reads dates a record or a way, and Gaps.Saves the first record at its path, or a way of this device's own.
-// One that has only a date says when the state went back.
 type Entry struct {
 	Process Process
 	Stamp   uint64
@@ -243,8 +216,11 @@ func saveEntry(file uint64, saved Version) Entry {
 // Load takes in the entries of an earlier run, in order, and leaves out those of processes that have ended.
 func (t *Table) Load(entries []Entry) {
 	for _, e := range entries {
-		if e.Process == 0 {
-			t.loadFact(e)
+		if e.Process == 0 && e.Path != 0 {
+			t.setWay(e.Path, Way{e.File, e.Gaps.Reads, e.Gaps.Saves != 0})
+			continue
+		} else if e.Process == 0 {
+			t.ownSaves.Add(e.File, e.Version)
 			continue
 		}
 		switch p := t.find(e.Process, maxAncestors); {
@@ -255,18 +231,6 @@ func (t *Table) Load(entries []Entry) {
 		default:
 			p.gaps = e.Gaps
 		}
-	}
-}
-
-// loadFact takes an entry that is about no process.
-func (t *Table) loadFact(e Entry) {
-	switch {
-	case e.Path != 0:
-		t.setWay(e.Path, Way{e.File, e.Gaps.Reads, e.Gaps.Saves != 0})
-	case e.Gaps.Reads != 0:
-		t.wentBack = min(e.Gaps.Reads, t.now())
-	default:
-		t.ownSaves.Add(e.File, e.Version)
 	}
 }
 
@@ -298,9 +262,6 @@ func (t *Table) Entries() (entries []Entry) {
 	for _, file := range t.ownSaves.Keys() {
 		saved, _ := t.ownSaves.Peek(file)
 		entries = append(entries, saveEntry(file, saved))
-	}
-	if t.wentBack != 0 {
-		entries = append(entries, Entry{Gaps: Gaps{Reads: t.wentBack}})
 	}
 	return entries
 }

@@ -14,7 +14,7 @@ import (
 	"vouch/internal/wire"
 )
 
-// File is a spool.Memory in the system's directory of shared memory.
+// File is a content.Memory in the system's directory of shared memory.
 type File struct{ path string }
 
 // For names a device's memory. Its state's path is not enough, since containers may share both that and /dev/shm.

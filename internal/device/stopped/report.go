@@ -41,37 +41,11 @@ func (w *Work) Report(s *report.Status, f *tree.Folder, unsent int) {
 	}
 }
 
-// BrakedFiles says what an approval would send now, by each file's last change.
-func (c Commands) BrakedFiles(folder uint64) *wire.BrakedFiles {
-	files := &wire.BrakedFiles{}
-	c.in(folder, func(w *Work, f *tree.Folder) {
-		if f == nil {
-			return
-		}
-		for _, o := range w.braked(f) {
-			switch {
-			case o.Op.Verb == wire.Op_DELETE:
-				files.Deleted++
-			case o.Op.Content != nil:
-				files.Saved++
-			default:
-				files.Others++
-			}
-			if len(files.Paths) < shownBraked {
-				files.Paths = append(files.Paths, []byte(tree.PathOfOp(w.core, o)))
-			}
-		}
-	})
-	return files
-}
-
 // why says why a folder's queue waits for a person, if it does. Any refusal counts that is fresh, unless its cause is about to be set aside.
 func (w *Work) why(f *tree.Folder, fresh bool) string {
 	switch d := w.core.Deferral(f); {
 	case !f.Writer:
 		return noAccess
-	case fresh && w.denied.Load():
-		return "this device is revoked, or not enrolled"
 	case d.AwaitsApproval():
 		return "braked"
 	case fresh && d.Resting() && !d.Braked() && w.unwanted(f) == nil:

@@ -7,7 +7,6 @@ import (
 	"context"
 	"log/slog"
 	"slices"
-	"sync/atomic"
 
 	"vouch/internal/clock"
 	"vouch/internal/device/content"
@@ -64,7 +63,6 @@ type Work struct {
 	core        Core
 	folders     map[*tree.Folder]*folder
 	withdrawals outbox.Signal // Raised when AwaitWithdrawn may have something new.
-	denied      atomic.Bool   // The cluster refuses the device itself.
 }
 
 // Commands is what the rest of the client asks about that work.
@@ -106,9 +104,6 @@ func (w *Work) Store(f *tree.Folder) {
 func (c Commands) in(id uint64, do func(*Work, *tree.Folder)) {
 	c.w.core.Locked(func() { do(c.w, tree.FolderWithID(c.w.core, id)) })
 }
-
-// SetDenied says whether the cluster refuses the device, as it does a revoked one.
-func (c Commands) SetDenied(denied bool) { c.w.denied.Store(denied) }
 
 // Defer rests a folder whose commit or upload the servers refuse for now. Its
 // work stays queued. Call it before the commit or the upload is finished.

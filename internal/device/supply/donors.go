@@ -34,11 +34,6 @@ func (s *Supply) FindDonors(e tree.File, from *Sources) {
 	for _, donor := range s.replaced {
 		from.Donors = append(from.Donors, donor.Retain())
 	}
-	if id := e.GetRemote().GetMadeFrom(); id != 0 {
-		if from.origin = s.openWhole(s.core.Get(e.Folder.Key(id))); from.origin != nil {
-			from.Donors = append(from.Donors, from.origin)
-		}
-	}
 	seen := []uint64{e.ID}
 	for _, block := range entry.ChangedBlocks(from.Have, from.Want) {
 		if id := s.holderID(e.Folder, from.Want.BlockHash(int(block))); len(seen) <= maxDonors && !slices.Contains(seen, id) {

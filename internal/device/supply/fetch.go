@@ -1,7 +1,6 @@
 package supply
 
 import (
-	"cmp"
 	"context"
 	"sync/atomic"
 
@@ -26,8 +25,7 @@ type Sources struct {
 	Donors     []*content.Version // Other files here that hold some of its blocks.
 	Inline     []*wire.Block      // If these are set, no others are needed.
 
-	stage   *content.Stage   // Blocks fetched ahead of the revision. May be nil.
-	origin  *content.Version // The donor that its author made it from. May be nil.
+	stage   *content.Stage // Blocks fetched ahead of the revision. May be nil.
 	shifted fetch.Shifted
 }
 
@@ -71,30 +69,22 @@ func (s *Supply) Fetch(ctx context.Context, name content.Name, hash wire.Hash, s
 				return data, nil
 			}
 		}
-	} else if data, ok := s.Store.Arrived(wire.BlockKey{Folder: name.Folder, Hash: hash}); ok {
-		return data, nil
 	}
 	if !mayFetch(ctx) {
 		return nil, content.ErrNoFetch
 	}
 	readBase := func(base wire.Hash) []byte {
-		data, _ := s.readBlock(cmp.Or(from.origin, from.Base), base)
+		data, _ := s.readBlock(from.Base, base)
 		return data
 	}
 	if downloading {
-		have := from.Have
-		if from.origin != nil {
-			have = from.origin.Manifest().Content
-		}
 		defer from.Fetched.Add(int64(size))
 		if servers, givesParts := s.remote.(fetch.Parts); givesParts {
-			if data := from.shifted.Block(ctx, servers, name.Folder, have, from.Want, hash, readBase); data != nil {
+			if data := from.shifted.Block(ctx, servers, name.Folder, from.Have, from.Want, hash, readBase); data != nil {
 				return data, nil
 			}
 		}
-		if request.Base = fetch.LikelyBase(have, from.Want, hash); from.Want != nil {
-			ctx = fetch.At(ctx, entry.IndexOfBlock(from.Want, hash))
-		}
+		request.Base = fetch.LikelyBase(from.Have, from.Want, hash)
 	} else {
 		s.Space.NoteStreamed(size)
 		ctx = fetch.Awaited(ctx)

@@ -38,7 +38,7 @@ func (s *Supply) discardStage(stage *content.Stage) {
 func (s *Supply) Download(ctx context.Context, name content.Name, from *Sources) (*content.Version, error) {
 	var matches int
 	if from.Inline == nil {
-		from.stage, matches = s.prefetches.Claim(name.Folder, from.Have, from.Want)
+		from.stage, matches = s.prefetches.Claim(name.Folder, from.Want)
 	}
 	if stage := from.stage; stage != nil {
 		defer s.discardStage(stage)

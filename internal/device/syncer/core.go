@@ -47,15 +47,7 @@ type Sink interface {
 type Reporter interface {
 	LocalBlock(folder uint64, hash wire.Hash) (_ []byte, held bool)
 	Lag() *wire.Lag
-	BrakedFiles(folder uint64) *wire.BrakedFiles
 	AwaitShown(context.Context, *wire.AwaitRequest) (*wire.AwaitReply, error)
 	Incidents() []*wire.Incident
 	ForgetIncidents([]*wire.Incident)
-}
-
-func (s *Syncer) braked(folder uint64) *wire.BrakedFiles {
-	if s.reporter == nil {
-		return &wire.BrakedFiles{}
-	}
-	return s.reporter.BrakedFiles(folder)
 }

@@ -7,24 +7,20 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"vouch/internal/wire"
 )
 
-func TestInASiteOneBlockWaitsBehindAnotherOnASlowLinkAndManyGoOnAFastOne(t *testing.T) {
-	for took, want := range map[time.Duration]int{time.Second: 2, quickPut / 10: 7} {
+func TestBlocksGoOneAtATimeOnlyOnASlowLink(t *testing.T) {
+	for each, rounds := range map[time.Duration]time.Duration{time.Second: 4, 50 * time.Millisecond: 2} {
 		synctest.Test(t, func(t *testing.T) {
-			order := inOrder{site: func() string { return "here" }}
+			order := inOrder{site: func() string { return "london" }}
 			var puts sync.WaitGroup
-			going, most := make(chan struct{}, 8), 0
-			for range 8 {
-				_, sent := order.begin(t.Context(), 1, wire.BlockSize)
-				going <- struct{}{}
-				most = max(most, len(going))
-				puts.Go(func() { time.Sleep(took); <-going; sent(nil) })
+			began := time.Now()
+			for range 4 {
+				sent := order.begin(1, 4<<20)
+				puts.Go(func() { time.Sleep(each); sent(nil) })
 			}
 			puts.Wait()
-			require.Equal(t, want, most)
+			require.Equal(t, rounds*each, time.Since(began))
 		})
 	}
 }

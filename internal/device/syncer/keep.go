@@ -8,7 +8,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"vouch/internal/clock"
 	"vouch/internal/device/outbox"
 	"vouch/internal/wire"
 )
@@ -32,9 +31,16 @@ func keepEvery(u outbox.Uncommitted) time.Duration {
 // keepUploads saves uncommitted blocks from collection, however long their uploads take.
 // It is only a help: a commit checks all its blocks, and has the lost ones sent again.
 func (s *Sender) keepUploads(ctx context.Context, uncommitted func() []outbox.Uncommitted) {
+	tick := time.NewTicker(soonestKeep)
+	defer tick.Stop()
 	waited := map[uint64]time.Time{} // Since each folder's blocks were last kept, or first seen.
-	for clock.Tick(ctx, soonestKeep) {
-		now := time.Now()
+	for {
+		var now time.Time
+		select {
+		case now = <-tick.C:
+		case <-ctx.Done():
+			return
+		}
 		var keeping errgroup.Group
 		before := waited
 		waited = map[uint64]time.Time{}

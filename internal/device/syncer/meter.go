@@ -9,7 +9,6 @@ import (
 
 	"vouch/internal/clock"
 	"vouch/internal/device/fetch"
-	"vouch/internal/pacer"
 )
 
 const (
@@ -27,7 +26,7 @@ type meter struct {
 	servers, site atomic.Int64          // Its parts.
 	limit         atomic.Pointer[limit] // Nil if there is none.
 	folders       lines[uint64]
-	window        pacer.Window // Of large blocks from the servers.
+	blocks        background
 }
 
 // limit queues small saves, and what a program waits for, apart from large transfers, which make up for what those used.

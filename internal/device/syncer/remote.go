@@ -11,7 +11,6 @@ import (
 	"vouch/internal/device/fetch"
 	"vouch/internal/device/report"
 	"vouch/internal/link"
-	"vouch/internal/pacer"
 	"vouch/internal/wire"
 )
 
@@ -19,34 +18,37 @@ import (
 func (s *Syncer) Block(ctx context.Context, request *wire.GetBlockRequest) (*wire.Block, error) {
 	return whileOnline(ctx, s.reach, func(ctx context.Context) (*wire.Block, error) {
 		if s.site.Shares(request) {
-			return s.site.Get(ctx, s.job(ctx, request), func() (over func()) { return fetch.StepAside(ctx) })
+			return s.fromSite(ctx, request)
 		}
-		return s.down.window.Block(ctx, s.job(ctx, request))
+		return s.fromServers(ctx, request)
 	})
 }
 
-// slack is how long a read may wait behind the blocks that nobody is waiting for.
-func slack() time.Duration { return time.Second }
-
-var alreadyAwaited = func() chan struct{} { c := make(chan struct{}); close(c); return c }()
-
-func (s *Syncer) job(ctx context.Context, request *wire.GetBlockRequest) pacer.Job {
-	job := pacer.Job{Request: request, Get: s.fromServers, Slack: slack, First: fetch.IsFirst(ctx), Awaited: content.Wanted(ctx)}
-	if fetch.IsAwaited(ctx) {
-		job.Awaited = alreadyAwaited
-	}
-	return job
+func (s *Syncer) fromServers(ctx context.Context, request *wire.GetBlockRequest) (_ *wire.Block, err error) {
+	leave := s.takeTurn(ctx, request)
+	defer func() { leave(err == nil) }()
+	return s.fromServersNow(ctx, request)
 }
 
-func (s *Syncer) fromServers(ctx context.Context, request *wire.GetBlockRequest) (*wire.Block, error) {
+// takeTurn holds back a whole block that no program waits for. leave follows the fetch.
+func (s *Syncer) takeTurn(ctx context.Context, request *wire.GetBlockRequest) (leave func(came bool)) {
+	if fetch.IsAwaited(ctx) || sizeOf(request) != wire.BlockSize {
+		return func(bool) {}
+	}
+	return s.down.blocks.enter(ctx, content.Wanted(ctx))
+}
+
+func sizeOf(request *wire.GetBlockRequest) int { return cmp.Or(int(request.Size), wire.BlockSize) }
+
+func (s *Syncer) fromServersNow(ctx context.Context, request *wire.GetBlockRequest) (*wire.Block, error) {
 	if fetch.IsAwaited(ctx) {
 		ctx = link.Hurry(ctx)
 	}
-	block, err := s.link.Get(ctx, request, int(cmp.Or(request.Part.GetLength(), request.Size, wire.BlockSize)))
+	block, err := s.link.Get(ctx, request, sizeOf(request))
 	if err != nil {
 		return nil, err
 	}
-	return block, s.down.pass(ctx, len(block.Data), len(block.Data) <= wire.MaxSmallBytes && block.Proof == nil)
+	return block, s.down.pass(ctx, len(block.Data), len(block.Data) <= wire.MaxSmallBytes)
 }
 
 // Heads implements files.Remote.

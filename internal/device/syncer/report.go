@@ -3,6 +3,7 @@ package syncer
 import (
 	"context"
 	"errors"
+	"time"
 
 	"vouch/internal/clock"
 	"vouch/internal/rpc"
@@ -36,7 +37,7 @@ func (s *Syncer) awaitShown(ctx context.Context, request *wire.AwaitRequest) (*w
 
 // reportDamage tells the administrators what the device found on itself.
 func (s *Syncer) reportDamage(ctx context.Context) {
-	for clock.Tick(ctx, soonestKeep) {
+	for clock.Sleep(ctx, time.Second) {
 		if !s.link.Status().Connected {
 			continue
 		}

@@ -3,6 +3,8 @@ package syncer
 import (
 	"context"
 
+	"vouch/internal/device/content"
+	"vouch/internal/device/fetch"
 	"vouch/internal/device/report"
 	"vouch/internal/neighbours"
 	"vouch/internal/wire"
@@ -15,6 +17,24 @@ type Traffic struct {
 }
 
 func (m *meter) traffic() Traffic { return Traffic{m.servers.Load(), m.site.Load()} }
+
+var alreadyAwaited = func() chan struct{} { c := make(chan struct{}); close(c); return c }()
+
+// fromSite asks the device's neighbours and its office's cache before the servers.
+func (s *Syncer) fromSite(ctx context.Context, request *wire.GetBlockRequest) (_ *wire.Block, err error) {
+	f := neighbours.Fetch{Request: request, Awaited: content.Wanted(ctx), Servers: s.fromServers, Took: s.down.passInSite}
+	if fetch.IsAwaited(ctx) {
+		f.Awaited = alreadyAwaited
+	}
+	if s.down.limit.Load() == nil {
+		f.Waiting = func() (over func()) { return fetch.StepAside(ctx) }
+	} else { // A limit paces a block only once it has come, so few may be asked for at a time.
+		leave := s.takeTurn(ctx, request)
+		defer func() { leave(err == nil) }()
+		f.Servers = s.fromServersNow
+	}
+	return s.site.Get(ctx, f)
+}
 
 func (s *Syncer) onIncoming(incoming *wire.Incoming) {
 	s.site.Announced(incoming)
@@ -45,8 +65,6 @@ type meters struct{ s *Syncer }
 func (m meters) Give(ctx context.Context, bytes int) error {
 	return m.s.sender.up.passInSite(ctx, bytes)
 }
-
-func (m meters) Take(ctx context.Context, bytes int) error { return m.s.down.passInSite(ctx, bytes) }
 
 func (m meters) Limited() (up, down bool) {
 	return m.s.sender.up.limit.Load() != nil, m.s.down.limit.Load() != nil

@@ -37,8 +37,6 @@ type Config struct {
 	Restrictions Restrictions
 	// Site is needed only in one.
 	Site neighbours.Host
-	// ShareHost is as for link.Config.
-	ShareHost uint64
 }
 
 // Restrictions keeps what administrators have taken from the device and its colleagues, for servers that forget it.
@@ -93,13 +91,13 @@ func New(cfg Config) *Syncer {
 		Gateways: cfg.Gateways, Dialer: cfg.Dialer, Build: cfg.Build, Logger: cfg.Logger, Clock: cfg.Clock,
 		OnStatus: s.onStatus, OnWelcome: s.onWelcome, OnUpdate: s.onUpdate, OnLocks: s.onLocks,
 		OnIncoming: s.onIncoming,
-		Supply:     s.supply, Lag: s.lag, Braked: s.braked, Await: s.awaitShown, Instance: cfg.Instance, ShareHost: cfg.ShareHost,
+		Supply:     s.supply, Lag: s.lag, Await: s.awaitShown, Instance: cfg.Instance,
 	}
 	if cfg.Restrictions != nil {
 		linking.Restrictions = cfg.Restrictions.Kept
 	}
 	s.link = link.New(linking)
-	s.site = neighbours.New(neighbours.Config{Host: cfg.Site, Credentials: cfg.Dialer.Credentials, Gateway: s.link, Meters: meters{s}, Window: &s.down.window, Logger: cfg.Logger})
+	s.site = neighbours.New(neighbours.Config{Host: cfg.Site, Credentials: cfg.Dialer.Credentials, Gateway: s.link, Meters: meters{s}, Logger: cfg.Logger})
 	s.reach = newReach(s.goOffline) // Its timer uses the site.
 	s.sender = NewSender(recalling{offering{s.link, s.site}, s.reach}, cfg.Logger)
 	s.sender.order.site = s.site.Site

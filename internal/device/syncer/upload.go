@@ -120,10 +120,10 @@ func (s *Sender) putMissing(ctx context.Context, upload *outbox.Upload, blocks [
 			continue
 		}
 		giveBack := s.slots.take(upload.Folder, upload.ID, block.Size)
-		inTurn, sent := s.order.begin(putCtx, upload.ID, block.Size)
+		sent := s.order.begin(upload.ID, block.Size)
 		puts.Go(func() error {
 			defer giveBack()
-			err := s.put(inTurn, upload, block)
+			err := s.put(putCtx, upload, block)
 			sent(err)
 			finish(block, err == nil)
 			return err

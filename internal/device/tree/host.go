@@ -114,28 +114,3 @@ func (e File) OnceIgnored() bool {
 
 // IsPrivate is true of what stays here until a person says otherwise.
 func (e File) IsPrivate() bool { return e.GetIgnored() && e.OnceIgnored() }
-
-// Spot is a place in a folder. The zero directory with no name is the folder itself.
-type Spot struct {
-	Folder    *Folder
-	Directory uint64
-	Name      string
-}
-
-// SpotOf takes a place that may be nil.
-func SpotOf(f *Folder, place *wire.Place) Spot {
-	return Spot{f, place.GetDirectory(), string(place.GetName())}
-}
-
-// ListingOf stands for all the names in a directory.
-func ListingOf(f *Folder, directory uint64) Spot { return Spot{f, directory, ""} }
-
-// IsOwed reports an ignored file whose bytes only the servers have.
-func (e File) IsOwed() bool {
-	return e.Exists() && e.Agreed == nil && e.Ignored && e.Saved.GetPartial()
-}
-
-// ShowsNewestContent reports whether work that begins now builds on the last save, wherever the file is and whatever its attributes.
-func (e File) ShowsNewestContent() bool {
-	return e.Exists() && e.Alive() && e.Agreed != nil && e.Saved != nil && entry.SameContent(e.Saved.Content, e.Remote.Content)
-}

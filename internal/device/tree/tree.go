@@ -64,9 +64,6 @@ type Change struct {
 // Chunk is how many entries one hold of the lock handles in a long job.
 const Chunk = 256
 
-// MaxDecoded bounds their bytes too. That of a huge file takes megabytes.
-const MaxDecoded = 16 << 20
-
 // Tree is the core, read-only.
 type Tree interface {
 	Reader

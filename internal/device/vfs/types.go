@@ -54,7 +54,6 @@ type Change struct {
 type Closer struct {
 	Process Process
 	Status  finished.Status // Running if it called close, and did not just end.
-	Asking  Asking          // If it is the Machine.
 }
 
 // DirEntry is one name in a listing.

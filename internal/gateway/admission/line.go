@@ -18,9 +18,7 @@ const (
 
 	// memory is about how long what a key has taken counts against it.
 	memory = 3 * time.Second
-	// Work counts as promised for lastCall before it is due.
-	lastCall = 7 * time.Second
-	// A key is busy for busyFor after its work has waited for busyAfter, or until a commit has waited less.
+	// A key is busy for busyFor after its work has waited for busyAfter.
 	busyAfter, busyFor = 100 * time.Millisecond, time.Second
 )
 
@@ -37,7 +35,6 @@ const (
 type Work struct {
 	Bytes int
 	Rank  Rank
-	Due   time.Time // If set, when a promise is broken without it.
 	// A commit that this gateway will propose needs room in its shard too.
 	Shard *Shard
 	Ops   int
@@ -190,8 +187,6 @@ func (l *Line[K]) letIn(now time.Time) {
 		s.lightAt = now.Sub(l.epoch) + time.Duration(math.Log(float64(s.taken.Sum(now)))*float64(memory))
 		if now.Sub(t.since) > busyAfter {
 			s.waitedAt = now
-		} else if t.kind() == ownCommit {
-			s.waitedAt = time.Time{}
 		}
 		if t.OnTurn != nil {
 			t.OnTurn()
@@ -206,11 +201,11 @@ const commitBytes = 64 << 10
 // A quiet key therefore hardly waits, whatever it asks for, and busy ones get equal bytes.
 func (l *Line[K]) next(now time.Time, size int) (best *Ticket) {
 	for _, s := range l.queued {
-		own := s.waiters[ownCommit]
-		t := s.first(len(own) > 0 && s.paused == 0 && l.fitsShard(now, own[0]))
+		t := s.first()
 		switch {
-		case t == nil || s.held >= size/mostHeld || best != nil && !t.before(now, best):
-		case t.Rank == CatchingUp && !t.isPromised(now) && l.catchingUp >= size/mostCatchingUp:
+		case t == nil || s.held >= size/mostHeld || best != nil && !t.before(best):
+		case t.Rank == CatchingUp && l.catchingUp >= size/mostCatchingUp:
+		case t.Shard != nil && !l.fitsShard(now, t):
 		default:
 			best = t
 		}
@@ -229,10 +224,10 @@ func (s *share) waited(now time.Time) (longest time.Duration) {
 	return longest
 }
 
-// first returns nil if only commits wait, and they may not go.
-func (s *share) first(mayCommit bool) *Ticket {
+// first returns nil if all that waits is paused.
+func (s *share) first() *Ticket {
 	own, others := s.waiters[ownCommit], s.waiters[otherWork]
-	switch {
+	switch mayCommit := len(own) > 0 && s.paused == 0; {
 	case len(others) > 0 && (!mayCommit || s.last == ownCommit || others[0].Rank == Promised):
 		return others[0]
 	case mayCommit:
@@ -248,13 +243,8 @@ func (l *Line[K]) dequeue(t *Ticket) {
 	}
 }
 
-// isPromised is false again once work is overdue, so a crowd that cannot be served in time stops no saves for long.
-func (t *Ticket) isPromised(now time.Time) bool {
-	return t.Rank == Promised || now.Before(t.Due) && t.Due.Sub(now) < lastCall
-}
-
-func (t *Ticket) before(now time.Time, other *Ticket) bool {
-	if promised := t.isPromised(now); promised != other.isPromised(now) {
+func (t *Ticket) before(other *Ticket) bool {
+	if promised := t.Rank == Promised; promised != (other.Rank == Promised) {
 		return promised
 	}
 	return t.share.lightAt < other.share.lightAt

@@ -3,8 +3,6 @@ package homes
 import (
 	"fmt"
 	"maps"
-	"math"
-	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
@@ -96,44 +94,17 @@ func (c *cluster) lag(lag time.Duration, gateways ...int) {
 	}
 }
 
-func TestASilentZonesGatewaysLeaveTogether(t *testing.T) {
-	for _, left := range []int{35, 24, 18} {
-		c := newCluster(36)
-		all, reports := c.table, c.reports
-		c.reports = reports[:left]
-		c.run(silentRounds - 1)
-		require.Same(t, all, c.table, "a restart")
-		c.run(1)
-		require.Equal(t, addresses(left), c.table.Gateways)
-		c.reports = reports
-		c.run(1)
-		require.Equal(t, all.Gateways, c.table.Gateways)
-	}
-}
-
-func TestAPlannerThatHearsFewDropsOneAtATime(t *testing.T) {
-	c := newCluster(36)
-	c.reports = c.reports[:12]
-	c.run(silentRounds - 1)
-	for left := 35; left >= 24; left-- {
-		c.run(1)
-		require.Len(t, c.table.Gateways, left)
-		c.run(leavingRounds - 1)
-	}
-}
-
-func TestUnfitGatewaysLeaveOneAtATimeAndDrainedOnesAtOnce(t *testing.T) {
+func TestFailedGatewaysLeaveOneAtATimeAndDrainedOnesAtOnce(t *testing.T) {
 	c := newCluster(6)
 	all, reports := c.table, c.reports
 	require.Equal(t, addresses(6), all.Gateways)
-	for _, report := range reports[3:] {
-		report.Fit = false
-	}
+	c.reports = reports[:3]
+	c.run(silentRounds - 1)
+	require.Same(t, all, c.table, "a restart")
 	for left := 5; left >= 3; left-- {
 		c.run(leavingRounds)
 		require.Len(t, c.table.Gateways, left)
 	}
-	c.run(leavingRounds)
 	reports[2].Fit = false
 	c.run(unfitRounds - 1)
 	require.Equal(t, addresses(3), c.table.Gateways, "an election")
@@ -181,52 +152,6 @@ func TestAGatewayRestsOnlyIfItAloneStaysSlow(t *testing.T) {
 	require.Len(t, c.table.Gateways, 16, "past capacity, every gateway is needed")
 }
 
-func TestAGatewayRestsIfItsBadSpellsOutweighItsGoodOnes(t *testing.T) {
-	for good, homes := range map[int]int{2: 3, 10: 4} {
-		c, lag := newCluster(4), new(Lag)
-		c.lag(5*time.Millisecond, 0, 1, 2)
-		for round := range 60 {
-			for device := range 20 {
-				took := 5 * time.Millisecond
-				if round%(good+1) == 0 && device < 4 {
-					took = time.Second
-				}
-				lag.Proposals.Note(fmt.Sprint(device), took)
-				lag.Deliveries.Note(fmt.Sprint(device), time.Duration(device/12)*time.Second) // A slow office.
-			}
-			c.lag(lag.At(time.Time{}), 3)
-			c.run(1)
-		}
-		require.Len(t, c.table.Gateways, homes)
-	}
-}
-
-func TestAQuietGatewayIsNotBlamedForItsDevicesOrTwiceForOneSpell(t *testing.T) {
-	var lag Lag
-	for device := range 20 {
-		lag.Deliveries.Note(fmt.Sprint(device), slowLag/2)
-		lag.Proposals.Note(fmt.Sprint(device), time.Duration(device/17)*time.Second)
-	}
-	require.Equal(t, time.Second, lag.At(time.Time{}))
-	require.Zero(t, lag.At(time.Time{}.Add(Round)))
-}
-
-func TestJitterThatAllGatewaysHaveRestsNone(t *testing.T) {
-	for _, perRound := range []int{5, 10, 16, 40} {
-		c, lags, random := newCluster(4), make([]Lag, 4), rand.New(rand.NewPCG(1, 1))
-		for round := range 300 {
-			for i := range lags {
-				for range perRound/2 + random.IntN(perRound) {
-					lags[i].Proposals.Note(fmt.Sprint(random.Int()), time.Duration(math.Exp(1.5*random.NormFloat64())*float64(20*time.Millisecond)))
-				}
-				c.lag(lags[i].At(time.Time{}.Add(time.Duration(round)*Round)), i)
-			}
-			c.run(1)
-			require.Len(t, c.table.Gateways, 4, "round %d, with %d commits in each", round, perRound)
-		}
-	}
-}
-
 func TestABusyFolderIsWidenedAndNarrowedWithItsWork(t *testing.T) {
 	c := newCluster(8)
 	widthAt := func(work float64, members uint32) int {
@@ -249,25 +174,4 @@ func TestAGatewayThatLagsUnderFarMoreWorkKeepsItsDevices(t *testing.T) {
 	c.reports[7].Work = 3*c.reports[0].Work + 1
 	c.run(10 * leavingRounds)
 	require.Len(t, c.table.Gateways, 8)
-}
-
-func TestMembersOfOtherHomesStayWhenAGatewayLeaves(t *testing.T) {
-	all := addresses(24)
-	before, after := &wire.HomeTable{Gateways: all}, &wire.HomeTable{Gateways: all[1:]}
-	for _, members := range []uint32{20, 50, 90} {
-		var must, moved int
-		for folder := range uint64(500) {
-			for position := range uint32(leastWidth(int(members))) {
-				counts := []*wire.MemberCount{{Folder: folder, Members: members, Position: position}}
-				was := Choose(before, counts)[folder]
-				if was == all[0] {
-					must++
-				}
-				if was != Choose(after, counts)[folder] {
-					moved++
-				}
-			}
-		}
-		require.Less(t, moved, must*5/4, "in folders of %d", members)
-	}
 }

@@ -77,7 +77,6 @@ func merge(group []*Member) *wire.ShardCommit {
 	merged := &wire.ShardCommit{Folder: first.Folder, Device: first.Device, Epoch: first.Epoch, Ticket: first.Ticket}
 	for _, m := range group {
 		merged.Ops, merged.Unstamped = append(merged.Ops, m.commit.Ops...), append(merged.Unstamped, m.commit.Unstamped...)
-		merged.Joins = append(merged.Joins, m.commit.Joins...)
 		merged.Epoch, merged.SentNs = min(merged.Epoch, m.commit.Epoch), max(merged.SentNs, m.commit.SentNs)
 	}
 	return merged

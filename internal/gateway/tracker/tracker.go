@@ -7,7 +7,6 @@ import (
 	"maps"
 	"net"
 	"slices"
-	"strconv"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -73,8 +72,8 @@ func (t *Tracker) Register(mux *rpc.Mux) {
 	wire.TrackerSources.Handle(mux, func(_ context.Context, _ *rpc.Conn, request *wire.SourcesRequest) (*wire.Sources, error) {
 		return &wire.Sources{All: t.cfg.Members(request.Folder)}, nil
 	})
-	wire.TrackerSeek.Handle(mux, func(ctx context.Context, _ *rpc.Conn, request *wire.SeekRequest) (*wire.Sources, error) {
-		return t.seekHere(ctx, request)
+	wire.TrackerSeek.Handle(mux, func(_ context.Context, _ *rpc.Conn, request *wire.SeekRequest) (*wire.Sources, error) {
+		return t.seekHere(request)
 	})
 }
 
@@ -94,13 +93,13 @@ type Place struct {
 	source atomic.Pointer[wire.Source]
 }
 
-// Greeted notes a hello.
+// Greeted notes a hello. A device listens only at its own address.
 func (p *Place) Greeted(hello *wire.HelloRequest) {
-	kept := &wire.HelloRequest{ShareHost: hello.ShareHost}
+	kept := &wire.HelloRequest{}
 	if net.ParseIP(hello.Address) != nil {
 		kept.Address = hello.Address
 	}
-	if len(hello.Listening) <= longestText {
+	if host, _, err := net.SplitHostPort(hello.Listening); err == nil && host == kept.Address && len(hello.Listening) <= longestText {
 		kept.Listening = hello.Listening
 	}
 	p.hello.Store(kept)
@@ -112,26 +111,23 @@ func (p *Place) Address() string { return p.hello.Load().GetAddress() }
 // Source returns the device as in its last welcome, or nil if that named no site.
 func (p *Place) Source() *wire.Source { return p.source.Load() }
 
-// Locate puts a device's site in its welcome. It listens only at its own address, or on loopback if its share host is all its site.
+// Locate puts a device's site in its welcome.
 func (t *Tracker) Locate(p *Place, device identity.Peer, assigned string, welcome *wire.Welcome) {
 	hello := p.hello.Load()
-	site, address := t.sites.Load().Of(assigned, hello.GetAddress()), hello.GetAddress()
-	if site == nil && hello.GetShareHost() != 0 { // No site's name has a space.
-		site, address = &wire.Site{Name: "share host " + strconv.FormatUint(hello.ShareHost, 16)}, "127.0.0.1"
-	}
-	if site == nil || address == "" {
+	site := t.sites.Load().Of(assigned, hello.GetAddress())
+	if site == nil || hello.GetAddress() == "" {
 		p.source.Store(nil)
 		return
 	}
 	source := &wire.Source{Name: device.Name, Key: device.Key, Site: site.Name}
-	if host, _, err := net.SplitHostPort(hello.Listening); err == nil && host == address && !site.NoNeighbours {
+	if !site.NoNeighbours {
 		source.Address = hello.Listening
 	}
 	p.source.Store(source)
-	welcome.Site, welcome.Address = &wire.Site{Name: site.Name, NoNeighbours: site.NoNeighbours, Port: site.Port}, address
+	welcome.Site, welcome.Address = &wire.Site{Name: site.Name, NoNeighbours: site.NoNeighbours, Port: site.Port}, hello.Address
 }
 
-// Sources returns a device's neighbours in a folder, and one of its site's caches.
+// Sources returns a device's nearest neighbours in a folder, and one of its site's caches.
 func (t *Tracker) Sources(ctx context.Context, asker *wire.Source, request *wire.SourcesRequest) (*wire.Sources, error) {
 	if asker == nil {
 		return &wire.Sources{}, nil
@@ -144,7 +140,7 @@ func (t *Tracker) Sources(ctx context.Context, asker *wire.Source, request *wire
 		}
 	}
 	// All of a folder's members use the same cache, so its blocks enter once.
-	all := append(swarm.Neighbours(asker.Name, members), swarm.Nearest(folderName(request.Folder), caches, 1)...)
+	all := append(swarm.Nearest(asker.Name, members, swarm.Degree), swarm.Nearest(folderName(request.Folder), caches, 1)...)
 	return &wire.Sources{All: all, Members: uint32(len(members))}, nil
 }
 

@@ -244,7 +244,7 @@ func (e *edit) revoke(name string) (string, error) {
 	if old == nil {
 		return "", rpc.Errorf(rpc.NotFound, "there is no device %q", name)
 	}
-	e.replaceDevice(old, &wire.Device{Name: name, PublicKey: old.PublicKey, Revoked: true, UserId: old.UserId, FarmToken: old.FarmToken, BrowserByNs: old.BrowserByNs})
+	e.replaceDevice(old, &wire.Device{Name: name, PublicKey: old.PublicKey, Revoked: true, UserId: old.UserId, FarmToken: old.FarmToken})
 	return "revoke device " + name, nil
 }
 
@@ -253,11 +253,6 @@ func (e *edit) replaceDevice(old, device *wire.Device) {
 	recount(e.state.Totals, old, device)
 	e.devices[device.Name] = device
 	e.later(func() { kv.Save(e.tx, named(deviceTag, device.Name), device) })
-	if device.Revoked {
-		e.later(func() { e.endLinks(device.Name) })
-	} else if device.IsBrowser() {
-		e.later(func() { e.tx.Set(browserKey(device.Name), number(uint64(e.command.TimeNs))) })
-	}
 	if enrolled(old) && (device.Revoked || !bytes.Equal(old.PublicKey, device.PublicKey)) {
 		e.later(func() {
 			e.decide(&wire.Restriction{Device: old.Name, Kind: wire.Restriction_REVOCATION, Key: old.PublicKey}, true)

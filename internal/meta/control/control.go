@@ -18,9 +18,6 @@
 //	e time grantee 0 id a grant that ends then
 //	T name              FarmToken
 //	Y token 0 device    when it enrolled that node
-//	A                   WebAddress
-//	l secret            Link
-//	b owner 0 secret    a device's or a user's link
 //	I                   SignIn
 //	y id                a user's Account
 //	W expiry proof      the id of the change that used it
@@ -77,9 +74,6 @@ const (
 	endTag            = 'e'
 	farmTokenTag      = 'T'
 	nodeTag           = 'Y'
-	webAddressTag     = 'A'
-	linkTag           = 'l'
-	ownedLinkTag      = 'b'
 	signInTag         = 'I'
 	accountTag        = 'y'
 	subjectTag        = 'J'
@@ -145,10 +139,6 @@ func Apply(tx kv.Tx, command *wire.ControlCommand) (_ *Result, err error) {
 		m.Refusal = m.changeAccess(command.Access)
 	case command.SignIn != nil:
 		m.Refusal = m.changeSignIn(command.SignIn)
-	case command.Links != nil:
-		m.Refusal = m.changeLinks(command.Links)
-	case command.WebAddress != nil:
-		m.setWebAddress(command.WebAddress)
 	case command.Lapse != nil:
 		m.lapse(command.Lapse)
 	case command.Reimpose != nil:

@@ -26,7 +26,7 @@ func recount(totals *wire.Totals, old, device *wire.Device) {
 		}
 	}
 	count(&totals.Devices, old != nil, true)
-	count(&totals.Enrolled, enrolled(old) && !old.IsBrowser(), enrolled(device) && !device.IsBrowser())
+	count(&totals.Enrolled, enrolled(old), enrolled(device))
 	count(&totals.Revoked, old.GetRevoked(), device.Revoked)
 }
 
@@ -51,9 +51,8 @@ func (m *machine) certify(request *wire.CertificateRequest) error {
 	case enrolled(device):
 		return rpc.Errorf(rpc.Denied, "the token for %s has already been used", device.Name)
 	}
-	invited := device.CloneVT()
 	device.PublicKey = request.PublicKey
-	recount(m.state.Totals, invited, device)
+	m.state.Totals.Enrolled++
 	kv.Save(m.tx, named(deviceTag, device.Name), device)
 	m.record(device.Name, []string{"enrol device " + device.Name}, []string{device.Name})
 	return nil

@@ -18,15 +18,12 @@ func loadHeld(r kv.Reader, device string) *wire.HeldFiles {
 }
 
 func saveHeld(tx kv.Tx, list *wire.HeldFiles) {
-	if list.Count == 0 && list.Unshared == 0 {
-		tx.Delete(named(heldTag, list.Device))
-	} else {
-		kv.Save(tx, named(heldTag, list.Device), list)
-	}
 	if list.Count == 0 {
+		tx.Delete(named(heldTag, list.Device))
 		tx.Delete(named(heldSummaryTag, list.Device))
 		return
 	}
+	kv.Save(tx, named(heldTag, list.Device), list)
 	kv.Save(tx, named(heldSummaryTag, list.Device), &wire.HeldFiles{
 		Device: list.Device, Count: list.Count, SinceNs: list.SinceNs, Cleared: list.Cleared, Files: list.Files[:min(len(list.Files), 1)],
 	})
@@ -118,12 +115,9 @@ func giveUp(list *wire.HeldFiles) string {
 
 // forgetHeld leaves the names in the audit log, since the next device of that name will not have the files.
 func (e *edit) forgetHeld(device string) {
-	list := loadHeld(e.tx, device)
-	if list.Count > 0 {
-		e.actions = append(e.actions, giveUp(list))
-	}
-	if list.Count > 0 || list.Unshared > 0 {
+	if list := loadHeld(e.tx, device); list.Count > 0 {
 		saveHeld(e.tx, &wire.HeldFiles{Device: device})
+		e.actions = append(e.actions, giveUp(list))
 	}
 }
 

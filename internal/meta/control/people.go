@@ -171,7 +171,6 @@ func (e *edit) setEnabled(user *wire.Party, enabled bool) string {
 	if e.saveParty(user); enabled {
 		return "enable " + spell(user)
 	}
-	e.endLinks(grantee(user))
 	action := "disable " + spell(user)
 	var revoked []string
 	for _, name := range devicesOf(e.tx, grantee(user)) {

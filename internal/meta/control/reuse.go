@@ -18,9 +18,6 @@ func (e *edit) forget(device string) {
 	e.forgetCeilings(device)
 	e.forgetHeld(device)
 	e.assignSite(device, "")
-	e.handOverLinks(device)
-	e.endLinks(device)
-	e.tx.Delete(browserKey(device))
 	e.disown(device)
 	e.leaveFarm(device)
 	for _, grant := range grantsTo(e.tx, device) {

@@ -81,18 +81,17 @@ type shard struct {
 
 func (s shard) commit(commit *wire.ShardCommit, timeNs int64) *wire.ShardCommitReply {
 	v := view{s.tx, commit.Folder}
-	joins := s.joinsIn(commit)
-	reply := &wire.ShardCommitReply{Epoch: s.State.Epoch, TakesJoins: len(joins) > 0}
-	if !v.confirmed(commit, joins, s.State.Epoch) {
+	reply := &wire.ShardCommitReply{Epoch: s.State.Epoch}
+	if !v.confirmed(commit, s.State.Epoch) {
 		reply.Reconfirm = true
 		return reply
 	}
-	w := &writer{view: v, result: s.Result, tx: s.tx, format: s.format, folder: s.keepUsage(v.state()), period: s.State.Period, device: commit.Device, user: s.author(commit.User), timeNs: timeNs, sentNs: commit.SentNs, joins: joins}
+	w := &writer{view: v, result: s.Result, tx: s.tx, format: s.format, folder: s.keepUsage(v.state()), period: s.State.Period, device: commit.Device, user: s.author(commit.User), timeNs: timeNs, sentNs: commit.SentNs}
 	if reply.Diverged = s.format >= formats.CommitCursors && v.lacks(w.folder, commit.Cursor); reply.Diverged {
 		return reply
 	}
 	reply.Unlimited = w.folder.Usage.GetQuota() == 0
-	if reply.Deferral = v.overQuota(w.folder.Usage, commit.Ops, joins); reply.Deferral != nil {
+	if reply.Deferral = v.overQuota(w.folder.Usage, commit.Ops); reply.Deferral != nil {
 		return reply
 	}
 	if reply.Ticket = w.ticketFor(commit); reply.Ticket != 0 {
@@ -101,7 +100,6 @@ func (s shard) commit(commit *wire.ShardCommit, timeNs int64) *wire.ShardCommitR
 	if w.applyBrake(commit, reply); reply.Deferral != nil {
 		return reply
 	}
-	s.keepStamped(w)
 	for i, op := range commit.Ops {
 		w.opsLeft, w.look = len(commit.Ops)-1-i, lookOf(commit, i)
 		reply.Outcomes = append(reply.Outcomes, w.run(op))
@@ -113,19 +111,12 @@ func (s shard) commit(commit *wire.ShardCommit, timeNs int64) *wire.ShardCommitR
 // confirmed reports whether no collection, however slow, can remove a block
 // that the commit's new ops name. Each must be stamped at the floor or above,
 // or be named by a retained revision.
-func (v view) confirmed(commit *wire.ShardCommit, joins []*wire.Join, floor uint64) bool {
+func (v view) confirmed(commit *wire.ShardCommit, floor uint64) bool {
 	stamped := commit.Epoch >= floor
-	if !v.mayTake(joins, stamped) {
-		return false
-	} else if stamped && len(commit.Unstamped) == 0 {
+	if stamped && len(commit.Unstamped) == 0 {
 		return true
 	}
 	unstamped := hashSet(commit.Unstamped)
-	for _, join := range joins {
-		if join.IsSplit() {
-			delete(unstamped, wire.Hash(join.Hash))
-		}
-	}
 	for _, op := range commit.Ops {
 		hashes := op.GetContent().GetHashes()
 		if len(hashes) == 0 || v.memo(op.Id) != nil {
@@ -153,7 +144,6 @@ type writer struct {
 	user   string
 	timeNs int64
 	sentNs int64 // By the device's clock.
-	joins  []*wire.Join
 
 	op        *wire.Op   // The one that is being decided.
 	savedNs   int64      // Its save time.
@@ -206,9 +196,7 @@ func (w *writer) add(previous, next *wire.Revision) *wire.Memo {
 	if w.format >= formats.OpDetails && bytes.Equal(next.Id, w.op.Id) {
 		next.Origin, next.Resumed, next.Lost = w.op.Origin, w.op.Resumed, w.lost()
 	}
-	if next.User, next.MadeFrom = w.user, previous.GetMadeFrom(); w.format >= formats.MadeFrom && (next.WroteContent() || next.Deleted) {
-		next.MadeFrom = w.op.GetMadeFrom()
-	}
+	next.User = w.user
 	next.Device, next.TimeNs, next.Doubt, next.First = w.device, w.timeNs, w.doubtOn(previous, next), w.firstOf(previous, next)
 	if saved := max(w.savedNs, previous.SaveTimeNs()); saved < w.timeNs {
 		next.SavedNs = saved
@@ -255,7 +243,6 @@ func (w *writer) add(previous, next *wire.Revision) *wire.Memo {
 	if next.User != "" {
 		w.tx.Set(w.authorKey(next), present)
 	}
-	w.indexDoubt(previous, next)
 	w.retain(previous, next)
 	return &wire.Memo{File: next.File, Seq: next.Seq, Revision: next.Id, Basis: next.ContentId}
 }

@@ -15,9 +15,6 @@ import (
 // BlockKeys bounds the keys of the retained blocks. After its first byte, each is a wire.BlockKey.
 func BlockKeys() (lower, upper kv.Key) { return kv.Table(blockTag), kv.Table(blockTag).End() }
 
-// IsStored reports whether one of those is stored itself, and not as segments, which have keys of their own.
-func IsStored(key, value []byte) bool { return decodeBlock(key, value).isStored() }
-
 // LogKeys bounds the keys of a folder's retained revisions. Each value is a wire.LogEntry.
 func LogKeys(folder uint64) (lower, upper kv.Key) {
 	log := view{id: folder}.table(logTag)

@@ -16,40 +16,22 @@ import (
 // keysPerPage bounds the pages of retained and released blocks.
 const keysPerPage = 4096
 
-// block is stored as two varints, and then its join. The length is zero, or left out, until the block is in its folder's usage.
-type block struct {
-	references, length uint64
-	// join has only the segments of a joined block, and for a segment, only hashes: see noteHolder.
-	join *wire.Join
-}
-
-func (b block) isJoined() bool { return b.join.IsSplit() }
-
-// isStored reports whether the block servers must keep it.
-func (b block) isStored() bool { return b.references > 0 && !b.isJoined() }
+// block is stored as two varints. The second is left out until the block is in its folder's usage.
+type block struct{ references, length uint64 }
 
 func (b block) encode() []byte {
 	value := binary.AppendUvarint(make([]byte, 0, 8), b.references)
-	if b.length != 0 || b.join != nil {
+	if b.length != 0 {
 		value = binary.AppendUvarint(value, b.length)
 	}
-	join, _ := b.join.MarshalVT() // Cannot fail.
-	return append(value, join...)
-}
-
-func decodeBlock(key, value []byte) block {
-	references, n := binary.Uvarint(value)
-	length, m := binary.Uvarint(value[n:])
-	b := block{references: references, length: length}
-	if n+m < len(value) {
-		b.join = kv.Decode[wire.Join](key, value[n+m:])
-	}
-	return b
+	return value
 }
 
 func (v view) block(hash wire.Hash) block {
-	key := v.blockKey(hash)
-	return decodeBlock(key, kv.Get(v, key))
+	value := kv.Get(v, v.blockKey(hash))
+	references, n := binary.Uvarint(value)
+	length, _ := binary.Uvarint(value[n:])
+	return block{references, length}
 }
 
 func (v view) references(hash wire.Hash) uint64 { return v.block(hash).references }
@@ -92,23 +74,23 @@ func subtract(a, b []byte) []wire.Hash {
 	return distinct
 }
 
-// Unreferenced returns those of keys that the block servers need not keep: no retained revision names them, or they are joined.
+// Unreferenced returns those of keys that no retained revision names.
 func Unreferenced(r kv.Reader, keys []wire.BlockKey) (unreferenced []wire.BlockKey, err error) {
 	defer kv.Catch(&err)
 	for _, key := range keys {
-		if !(view{r, key.Folder}).block(key.Hash).isStored() {
+		if (view{r, key.Folder}).references(key.Hash) == 0 {
 			unreferenced = append(unreferenced, key)
 		}
 	}
 	return unreferenced, nil
 }
 
-// Retained returns a page of the blocks that the block servers must keep.
+// Retained returns a page of the blocks that retained revisions name.
 func Retained(r kv.Reader, after wire.BlockKey) (_ *wire.KeysReply, err error) {
 	defer kv.Catch(&err)
 	page := &wire.KeysReply{}
-	kv.Scan(r, kv.After(after.Append(kv.Table(blockTag))), kv.Table(blockTag).End(), func(key, value []byte) bool {
-		if page.More = len(page.Keys) == keysPerPage*wire.BlockKeySize; !page.More && IsStored(key, value) {
+	kv.Scan(r, kv.After(after.Append(kv.Table(blockTag))), kv.Table(blockTag).End(), func(key, _ []byte) bool {
+		if page.More = len(page.Keys) == keysPerPage*wire.BlockKeySize; !page.More {
 			page.Keys = append(page.Keys, key[1:]...)
 		}
 		return !page.More

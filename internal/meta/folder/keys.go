@@ -12,9 +12,8 @@
 //	t folder dir name 0 file   a file that lies deleted there
 //	h folder file seq          a replaced revision that is still retained
 //	c folder file copy         a conflict copy of the file
-//	m folder file              a file whose newest revision is doubted
 //	o folder id                Memo, for an op or a revision
-//	b folder hash              how many runs of retained revisions name the block, its length, and any Join
+//	b folder hash              how many runs of retained revisions name the block, and its length
 //	u folder hash              Upload: a block admitted ahead of its commit
 //	K folder device            Brake
 //	B folder device            a device that is stopped
@@ -48,7 +47,6 @@ const (
 	graveTag    = 't'
 	chainTag    = 'h'
 	copyTag     = 'c'
-	doubtedTag  = 'm'
 	memoTag     = 'o'
 	blockTag    = 'b'
 	uploadTag   = 'u'

@@ -1,7 +1,6 @@
 package folder
 
 import (
-	"bytes"
 	"fmt"
 	"time"
 
@@ -36,7 +35,7 @@ func (w *writer) endUpload(usage *wire.Usage, hash wire.Hash) {
 }
 
 // overQuota looks at blocks only if the files' whole sizes would not fit, and then at those that the commit reads anyway.
-func (v view) overQuota(usage *wire.Usage, ops []*wire.Op, joins []*wire.Join) *wire.Deferral {
+func (v view) overQuota(usage *wire.Usage, ops []*wire.Op) *wire.Deferral {
 	var sizes, needed uint64
 	for _, op := range ops {
 		sizes += min(op.GetContent().GetSize(), wire.MaxFileSize)
@@ -50,9 +49,7 @@ func (v view) overQuota(usage *wire.Usage, ops []*wire.Op, joins []*wire.Join) *
 			continue
 		}
 		for _, hash := range subtract(op.Content.Hashes, v.head(op.File).GetContent().GetHashes()) {
-			if join := wire.FindJoin(joins, hash); join != nil {
-				needed += v.newSegmentBytes(join, seen)
-			} else if b := v.block(hash); !seen[hash] && (b.references == 0 || b.isJoined() && isStampedWhole(joins, hash)) {
+			if !seen[hash] && v.references(hash) == 0 {
 				needed += lengthIn(op.Content, hash)
 			}
 			seen[hash] = true
@@ -81,42 +78,22 @@ type Admission struct {
 	Deferral  *wire.Deferral
 	// New has the length of each block that fits, and is not yet counted in full.
 	New map[wire.Hash]uint32
-	// Paying is set instead for a new piece, to the upload that it is a piece of, with the piece listed.
-	Paying *wire.Upload
 }
 
 // Admit changes nothing. If it finds New blocks, they are admitted only once the command has been applied.
 func Admit(r kv.Reader, command *wire.UsageCommand) (_ Admission, err error) {
 	defer kv.Catch(&err)
 	v := view{r, command.Folder}
-	return v.admission(usageIn(v.state()), command, true), nil
+	return v.admission(usageIn(v.state()), command), nil
 }
 
-// asPiece lets an upload pay for as many pieces as it can be cut into, so that uploads still take bounded room.
-func (v view) asPiece(command *wire.UsageCommand) (_ Admission, isPaid bool) {
-	if len(command.PiecesOf) != wire.HashSize || len(command.Hashes) != wire.HashSize || len(command.Lengths) != 1 {
-		return Admission{}, false
-	}
-	switch whole := kv.Load[wire.Upload](v, v.uploadKey(wire.Hash(command.PiecesOf))); {
-	case whole == nil || command.Lengths[0] > min(whole.Length, wire.PieceBytes):
-	case bytes.Contains(whole.Pieces, command.Hashes):
-		return Admission{}, true
-	case len(whole.Pieces)/wire.HashSize*wire.PieceBytes < int(whole.Length):
-		whole.Pieces = append(whole.Pieces, command.Hashes...)
-		return Admission{Paying: whole}, true
-	}
-	return Admission{}, false
-}
-
-func (v view) admission(usage *wire.Usage, command *wire.UsageCommand, knowsPieces bool) Admission {
+func (v view) admission(usage *wire.Usage, command *wire.UsageCommand) Admission {
 	if usage.Quota == 0 {
 		return Admission{Unlimited: true}
-	} else if admission, isPaid := v.asPiece(command); isPaid && knowsPieces {
-		return admission
 	}
 	fresh, needed := map[wire.Hash]uint32{}, uint64(0)
 	for i, hash := range wire.SplitHashes(command.Hashes) {
-		if i >= len(command.Lengths) || v.block(hash).isStored() {
+		if i >= len(command.Lengths) || v.references(hash) != 0 {
 			continue
 		}
 		length := min(command.Lengths[i], wire.BlockSize)
@@ -153,10 +130,8 @@ func (s shard) changeUsage(command *wire.UsageCommand, nowNs int64) {
 	case command.ForgetUploadsAfterNs != nil:
 		s.forgetUploads(v, state.Usage, time.Unix(0, nowNs), time.Duration(*command.ForgetUploadsAfterNs))
 	default:
-		admission := v.admission(state.Usage, command, s.format >= formats.Pieces)
-		if s.Deferral = admission.Deferral; admission.Paying != nil {
-			kv.Save(s.tx, v.uploadKey(wire.Hash(command.PiecesOf)), admission.Paying)
-		}
+		admission := v.admission(state.Usage, command)
+		s.Deferral = admission.Deferral
 		for _, hash := range wire.SplitHashes(command.Hashes) {
 			if length := admission.New[hash]; length != 0 {
 				state.Usage.UploadBytes += uint64(length) - v.upload(state.Usage, hash)

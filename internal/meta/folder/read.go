@@ -71,7 +71,7 @@ func Log(r kv.Reader, request *wire.LogRequest) (_ *wire.LogReply, err error) {
 	defer kv.Catch(&err)
 	v := view{r, request.Folder}
 	state, last := v.state(), request.After.GetSeq()
-	if !v.continues(state, request.After) || request.MaySkip && isMostlyDead(state, last) {
+	if !v.continues(state, request.After) {
 		return &wire.LogReply{NeedsSnapshot: true}, nil
 	}
 	var p page
@@ -85,12 +85,6 @@ func Log(r kv.Reader, request *wire.LogRequest) (_ *wire.LogReply, err error) {
 		})
 	}
 	return &wire.LogReply{Revisions: p.revisions, More: last < state.Head.Seq}, nil
-}
-
-// isMostlyDead reports whether the log after a position takes over a second to read, and is several times as long as a snapshot.
-func isMostlyDead(state *wire.FolderState, after uint64) bool {
-	const quicklyRead, timesLonger = 20_000, 4
-	return state.Usage != nil && state.Usage.Uncounted == 0 && state.Head.Seq-after > quicklyRead+timesLonger*state.Usage.Files
 }
 
 // Snapshot returns a page of the files that were alive when the first page was

@@ -182,12 +182,7 @@ func (e *expiry) drop(v view, usage *wire.Usage, old, next *wire.Revision) {
 	}
 	e.dropMemo(v, old)
 	e.tx.Delete(v.chainKey(old.File).Number(old.Seq))
-	e.letGo(v, usage, subtract(old.Content.GetHashes(), next.GetContent().GetHashes()))
-}
-
-// letGo takes one reference from each block.
-func (e *expiry) letGo(v view, usage *wire.Usage, hashes []wire.Hash) {
-	for _, hash := range hashes {
+	for _, hash := range subtract(old.Content.GetHashes(), next.GetContent().GetHashes()) {
 		e.budget--
 		switch b := v.block(hash); b.references {
 		case 0:
@@ -195,9 +190,7 @@ func (e *expiry) letGo(v view, usage *wire.Usage, hashes []wire.Hash) {
 		case 1:
 			e.tx.Delete(v.blockKey(hash))
 			e.released = wire.BlockKey{Folder: v.id, Hash: hash}.Append(e.released)
-			if b.isJoined() {
-				e.letGo(v, usage, wire.SplitHashes(b.join.Segments))
-			} else if usage != nil {
+			if usage != nil {
 				usage.StoredBytes -= b.length
 			}
 		default:

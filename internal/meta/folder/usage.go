@@ -47,15 +47,9 @@ func (w *writer) retain(previous, next *wire.Revision) {
 		b := w.block(hash)
 		if b.references++; b.references == 1 && usage != nil {
 			b.length = lengthIn(next.Content, hash)
-			if join := w.joinOf(hash); join != nil {
-				w.retainSegments(join)
-				b.join = &wire.Join{Segments: join.Segments, Lengths: join.Lengths}
-			} else {
-				usage.StoredBytes += b.length
-			}
+			usage.StoredBytes += b.length
 			w.endUpload(usage, hash)
 		}
-		w.noteHolder(hash, b.join, previous.GetContent())
 		recalls = recalls || b.references > 1 && (previous != nil || next.Origin != nil)
 		w.tx.Set(w.blockKey(hash), b.encode())
 	}

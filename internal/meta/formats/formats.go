@@ -51,9 +51,6 @@ const (
 	Authors       = 6 // Revisions, locks and conflict copies name the device's person.
 	ApartFrom     = 6 // What is done to a provisional conflict copy never befalls its original.
 	MovesOut      = 6 // The deletion that ends a move to another folder is no harm.
-	Joins         = 6 // A block that was appended to is kept as segments.
-	MadeFrom      = 6 // A revision keeps its op's hint of another file.
-	Pieces        = 6 // The pieces of a resumed upload count as that upload.
 )
 
 // The control group's rules.

@@ -2,7 +2,6 @@ package metaclient
 
 import (
 	"context"
-	"slices"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
@@ -100,18 +99,6 @@ func (c *Client) Expire(ctx context.Context, shard uint32) error {
 func (c *Client) Unreferenced(ctx context.Context, shard uint32, keys []wire.BlockKey) ([]wire.BlockKey, error) {
 	reply, err := call(ctx, c, shard, bulk, wire.MetaUnreferenced, &wire.KeysRequest{Shard: shard, Keys: wire.JoinKeys(keys)})
 	return wire.SplitKeys(reply.GetKeys()), err
-}
-
-// Joins answers as wire.JoinsRequest says. A server that lacks the call has none.
-func (c *Client) Joins(ctx context.Context, folder uint64, hashes []wire.Hash) (joins []*wire.Join, _ error) {
-	for some := range slices.Chunk(hashes, wire.MaxBlockBatch) {
-		reply, err := call(ctx, c, wire.ShardOf(folder), bulk, wire.MetaJoins, &wire.JoinsRequest{Folder: folder, Hashes: wire.JoinHashes(some)})
-		if err != nil && !rpc.IsNotServed(err) {
-			return nil, err
-		}
-		joins = append(joins, reply.GetJoins()...)
-	}
-	return joins, nil
 }
 
 // Retained pages, in order, through the blocks that retained revisions name.

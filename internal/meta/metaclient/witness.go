@@ -124,7 +124,7 @@ func (c *Client) Witness(ctx context.Context) {
 	groups := c.Map().Groups
 	for _, group := range groups {
 		asking.Go(func() {
-			for ok := true; ok; ok = clock.SleepInStep(ctx, max(witnessInterval, time.Duration(len(groups))*witnessPerGroup)) {
+			for ok := true; ok; ok = clock.Sleep(ctx, max(witnessInterval, time.Duration(len(groups))*witnessPerGroup)) {
 				_, _ = c.Mark(ctx, group.Id) // A group that stops says why itself.
 			}
 		})

@@ -4,7 +4,6 @@ package bench
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"os/exec"
 	"path/filepath"
@@ -19,19 +18,8 @@ import (
 // Product starts one sync product with its default durability.
 type Product struct {
 	Name  string
-	can   ability
 	start func(ctx context.Context, s *system, at Setting, devices int) error
 }
-
-// ability is what a product can do. Each includes those before it.
-type ability int
-
-const (
-	takesWrites ability = iota
-	stores
-	syncs
-	fetchesOnDemand
-)
 
 // Setting is where a product runs.
 type Setting struct {
@@ -45,8 +33,6 @@ type system struct {
 	folders []string
 	pids    []int // Of the devices.
 	stops   []func()
-	inputs  string                  // A directory outside the folders.
-	evict   func(name string) error // From the second device, if that fetches ahead.
 }
 
 func (s *system) stop() {
@@ -57,7 +43,7 @@ func (s *system) stop() {
 
 // Vouch runs the demo of the given executable, which may be of any version.
 func Vouch(name, program string) Product {
-	return Product{name, fetchesOnDemand, func(ctx context.Context, s *system, at Setting, devices int) error {
+	return Product{name, func(ctx context.Context, s *system, at Setting, devices int) error {
 		if err := found(ctx, s, program, at); err != nil {
 			return err
 		}
@@ -68,10 +54,6 @@ func Vouch(name, program string) Product {
 		s.stops = append(s.stops, stop)
 		for _, device := range layout.Devices {
 			s.folders, s.pids = append(s.folders, filepath.Join(device.Mount, demo.Folder)), append(s.pids, device.PID)
-		}
-		s.evict = func(name string) error {
-			state := "--state=" + layout.Devices[1].State
-			return errors.Join(exec.CommandContext(ctx, program, "wait", state).Run(), exec.CommandContext(ctx, program, "evict", state, filepath.Join(s.folders[1], name)).Run())
 		}
 		return nil
 	}}

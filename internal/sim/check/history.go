@@ -132,7 +132,6 @@ type Probe struct {
 	At            Time
 	Device        int32
 	Cause, Effect uint32
-	Learned       uint32 // How far the device had read the log when it showed the effect.
 	Absent        bool
 	Size, Mtime   int64
 }
@@ -185,9 +184,7 @@ type Outage struct {
 	Span
 	Device    int32
 	Event     int
-	Recovered Time // When it was in sync again, or else was next harmed.
-	// InSync is Recovered, except that a scattered fault does not cut it short. It excuses nothing.
-	InSync Time
+	Recovered Time // When it was in sync again.
 	// ForgotIndex, if set, is when it lost the record of its latest saves.
 	ForgotIndex Time
 }

@@ -50,15 +50,8 @@ func (d *device) startUsers(ctx, load context.Context, users *sync.WaitGroup) {
 		name := d.anyName(dice)
 		d.using(name, func() { d.lookFor(name) })
 	})
-	if d.Long() {
-		every(d.Pace/8, d.follow)
-	}
 	if d.number() == listener {
 		return
-	}
-	if d.Long() {
-		every(2*d.Pace, func(dice *rand.Rand) { d.render(ctx, load, dice) })
-		every(2*d.Pace, func(dice *rand.Rand) { d.keepJournal(ctx, load, dice) })
 	}
 	for range applications {
 		every(d.Pace, func(dice *rand.Rand) { d.save(ctx, dice) })
@@ -92,11 +85,6 @@ func (d *device) startUsers(ctx, load context.Context, users *sync.WaitGroup) {
 	if d.number() == administrator {
 		every(2*time.Second, func(dice *rand.Rand) { _ = d.gc(ctx, pick(dice, "0", "0", "1h")) })
 		every(10*time.Second, func(*rand.Rand) { _ = d.fsck(ctx) })
-		if d.Long() {
-			for range links {
-				every(d.Pace, func(dice *rand.Rand) { d.share(ctx, load, dice) })
-			}
-		}
 		return
 	}
 	if d.onDemand() {

@@ -1,4 +1,4 @@
-// Command audit checks Vouch's promises from outside. See test/independent/README.md.
+// Command audit checks Vouch's promises from outside. See docs/independent-check.md.
 package main
 
 import (
@@ -61,17 +61,13 @@ func dispatch(ctx context.Context, args []string) error {
 		}
 		run.Often = append(run.Often, record.FaultKind(kind))
 	}
-	layout := agent.Layout{Data: *data}
-	if run.Long() {
-		layout.Zones = []string{"z1", "z2", "z3"}
-	}
 	switch args[0] {
 	case "local":
 		return isolated(ctx, append([]string{"lab"}, args[1:]...)...).Run()
 	case "lab":
-		return lab(ctx, *program, *dir, layout.Zones, args[1:])
+		return lab(ctx, *program, *dir, args[1:])
 	case "plan":
-		return plan(*program, *dir, layout, flags.Args())
+		return plan(*program, *dir, agent.Layout{Data: *data}, flags.Args())
 	case "node":
 		run.Start = time.Unix(*start, 0)
 		return run.Play(ctx, flags.Arg(0))

@@ -15,7 +15,7 @@ import (
 // Rule is one testable consequence of a promise, whose number it starts with.
 type Rule string
 
-// The rules. test/independent/README.md says what each demands.
+// The rules. docs/independent-check.md says what each demands.
 const (
 	Acknowledged Rule = "1 acknowledged saves are in the history"
 	Stable       Rule = "1 history never changes"
@@ -41,13 +41,6 @@ const (
 	Survives     Rule = "6 unacknowledged saves survive"
 	SetAside     Rule = "6 drafts and quarantined items are kept"
 	NotNeedless  Rule = "6 no healthy revision is quarantined"
-	Committed    Rule = "7 a device's saves are committed in order"
-	CauseFirst   Rule = "7 what was saved before a save shows with it"
-	Unmarked     Rule = "- healthy saves carry no mark"
-	LinkWhole    Rule = "link: it gives whole revisions of its file"
-	LinkNewest   Rule = "link: it gives the newest, and never goes back"
-	LinkAnswers  Rule = "link: it answers while it is in force"
-	LinkEnds     Rule = "link: it gives nothing 5 s after its end"
 	Available    Rule = "- an undisturbed mount gives no errors"
 	Answers      Rule = "- log and cat answer while one server is out"
 	Responsive   Rule = "- status and pause answer, offline too"
@@ -90,11 +83,6 @@ func Check(events []record.Event, skew time.Duration) Report {
 	c.checkReplication()
 	c.checkQuarantine()
 	c.checkReads()
-	if c.long() {
-		c.checkCommitOrder()
-		c.checkMarks()
-		c.checkVisits()
-	}
 	return c.Report
 }
 

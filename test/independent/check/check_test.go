@@ -39,8 +39,6 @@ type story struct {
 	bytes      map[string]content.Shape // by revision
 	files      map[string]content.Shape // on both devices at the end
 	quarantine []record.Item            // on dev2 at the end
-	doubts     map[string]string
-	long       bool
 }
 
 func (s *story) add(node string, seconds float64, e record.Event) *record.Event {
@@ -154,9 +152,9 @@ func (s *story) bringBack(backup float64) {
 	delete(s.files, copyName)
 }
 
-// missFile has an editor outlive a fault at second 50, and find its file gone.
-func (s *story) missFile(kind record.FaultKind, seconds float64) {
-	s.fault("dev2", 50, kind)
+// missFile has an editor outlive a lost state directory at second 50, and find its file gone.
+func (s *story) missFile(seconds float64) {
+	s.fault("dev2", 50, record.LostPart)
 	s.wait("dev2", 52)
 	e := s.save("dev2", seconds, 5, second, later)
 	e.Save.Opened, e.Err = at(49), "no such file or directory"
@@ -222,7 +220,7 @@ func honest() *story {
 func (s *story) broken() []Rule {
 	for _, node := range []string{"dev1", "dev2"} {
 		s.wait(node, 90)
-		s.add(node, 100, record.Event{Final: &record.Final{Long: s.long, Doubts: s.doubts, Log: s.log, Mount: s.files, Plain: s.files, Status: record.Status{Connected: true}}})
+		s.add(node, 100, record.Event{Final: &record.Final{Log: s.log, Mount: s.files, Plain: s.files, Status: record.Status{Connected: true}}})
 	}
 	s.command("dev2", 95, record.Command{Name: "quarantine", Quarantine: s.quarantine})
 	for id, shape := range s.bytes {
@@ -267,17 +265,24 @@ func TestHonestRecordsPass(t *testing.T) {
 			s.read("dev2", 34, second)
 		},
 		"two block servers acknowledge": func(s *story) { s.freeze("block1", "block2"); s.saveLater() },
-		"a mapping meets a full disk":   func(s *story) { s.failMapping(52) },
-		"a full disk loses a seal":      func(s *story) { s.loseSeal(52, 55) },
-		"old drafts replace an edit":    oldDrafts(record.InPlace, true, 51),
-		"a file has yet to come back":   func(s *story) { s.missFile(record.OldDisk, 51) },
-		"a new file is lost unsent":     func(s *story) { s.loseFile(content.Absent) },
-		"a leaf's copy is moved":        func(s *story) { s.twin("dev1") },
-		"an old disk has a lost save":   func(s *story) { s.resurface(49.5, record.OldDisk) },
-		"an old disk has a rotten save": func(s *story) { s.outliveRot(record.OldDisk) },
-		"edits follow a slow move":      (*story).follow,
-		"a name with no trace, offline": func(s *story) { s.forget(record.Unlink) },
-		"a power cut before fsync":      crashAfterSave(record.PowerCut, false),
+		"a power cut just after a download": func(s *story) {
+			s.saveLater()
+			s.read("dev2", 52, later)
+			s.fault("dev2", 53, record.PowerCut)
+			s.read("dev2", 54, second)
+		},
+		"a mapping meets a full disk":      func(s *story) { s.failMapping(52) },
+		"a full disk loses a seal":         func(s *story) { s.loseSeal(52, 55) },
+		"old drafts replace an edit":       oldDrafts(record.InPlace, true, 51),
+		"an old disk shows an unsent save": func(s *story) { s.bringBack(5) },
+		"a file has yet to come back":      func(s *story) { s.missFile(51) },
+		"a new file is lost unsent":        func(s *story) { s.loseFile(content.Absent) },
+		"a leaf's copy is moved":           func(s *story) { s.twin("dev1") },
+		"an old disk has a lost save":      func(s *story) { s.resurface(49.5, record.OldDisk) },
+		"an old disk has a rotten save":    func(s *story) { s.outliveRot(record.OldDisk) },
+		"edits follow a slow move":         (*story).follow,
+		"a name with no trace, offline":    func(s *story) { s.forget(record.Unlink) },
+		"a power cut before fsync":         crashAfterSave(record.PowerCut, false),
 		"a lost index, and quarantine": func(s *story) {
 			crashAfterSave(record.NoIndex, true)(s)
 			s.quarantine = append(s.quarantine, record.Item{ID: "q2", Shape: later})
@@ -503,13 +508,10 @@ func TestDoctoredRecordsFail(t *testing.T) {
 		{"a lost seal excuses a later quarantine", NotNeedless, func(s *story) { s.loseSeal(52, 61) }},
 		{"old drafts take a whole save", Survives, oldDrafts(record.Replace, true, 51)},
 		{"old drafts take a save that was closed long before", Survives, oldDrafts(record.Replace, false, 55)},
-		{"an old disk costs a save that it had not sent", Visible, func(s *story) { s.bringBack(5) }},
 		{"an old disk costs a save that it had sent", Visible, func(s *story) { s.bringBack(45) }},
-		{"a lost state takes an editor's file", Available, func(s *story) { s.missFile(record.LostPart, 51) }},
-		{"a lost state hides a name", InOrder, func(s *story) { s.fault("dev2", 50, record.LostPart); s.read("dev2", 51, content.Absent) }},
-		{"a file is not back after a wait", Available, func(s *story) { s.missFile(record.OldDisk, 53) }},
+		{"a file is not back after a wait", Available, func(s *story) { s.missFile(53) }},
 		{"an editor makes a copy once its file is back", NoFalseCopy, func(s *story) {
-			s.missFile(record.OldDisk, 53)
+			s.missFile(53)
 			s.events[len(s.events)-1].Err = ""
 			s.revise("r4", "", "a (conflict from dev2 2).bin", later)
 		}},

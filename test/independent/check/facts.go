@@ -1,7 +1,6 @@
 package check
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -19,8 +18,8 @@ var (
 	newDisk   = []record.FaultKind{record.OldDisk, record.EmptyDisk, record.LostPart}
 	powerCuts = []record.FaultKind{record.PowerCut, record.DeadDisk}
 	lostIndex = []record.FaultKind{record.OldIndex, record.NoIndex, record.RotIndex}
-	// A device knows when its disk is empty or a part of its state is gone, and so those are not among these.
-	oldFiles  = slices.Concat(powerCuts, []record.FaultKind{record.OldDisk})
+	// A device knows when its disk is empty, and so that is not among these.
+	oldFiles  = slices.Concat(powerCuts, []record.FaultKind{record.OldDisk, record.LostPart})
 	lostBytes = slices.Concat(newDisk, powerCuts)
 	setBack   = slices.Concat(lostBytes, lostIndex)
 	crashes   = slices.Concat(setBack, []record.FaultKind{record.Kill, record.Died})
@@ -40,8 +39,6 @@ func (e *event) String() string {
 			head, e.Save.Pattern, e.Save.Path, e.Save.ID, e.Save.Fsync, e.Save.Base, e.Save.Result, e.Err)
 	case e.Read != nil:
 		return fmt.Sprintf("[%s read %s %q %s]", head, e.Read.Path, e.Read.Shape, e.Err)
-	case e.Visit != nil:
-		return fmt.Sprintf("[%s link to %s %d %q %s]", head, e.Visit.Path, e.Visit.Status, e.Visit.Shape, e.Err)
 	case e.Fault != nil:
 		return fmt.Sprintf("[%s %s %s %s]", head, e.Fault.Kind, e.Fault.Detail, e.Err)
 	case e.Claim != nil:
@@ -56,13 +53,10 @@ func (e *event) succeeded() bool { return e.Err == "" && e.End.Before(never) }
 
 func (e *event) overlaps(from, to time.Time) bool { return !e.Start.After(to) && !e.End.Before(from) }
 
-// zone is that of a fault's server.
-func (e *event) zone() string { return cmp.Or(e.Fault.Zone, e.Node) }
-
 // facts is the record, sorted by kind. Each list is in order of starting time.
 type facts struct {
 	saves, reads, faults, finals []*event
-	claims, visits               []*event
+	claims                       []*event
 	office                       *event              // its final state
 	commands                     map[string][]*event // by name
 	waits                        map[string][]*event // the successful ones, by device
@@ -89,15 +83,12 @@ func (c *checker) gather(events []record.Event) {
 			c.Happened["reads"]++
 		case e.Fault != nil:
 			c.addFault(e)
-		case e.Visit != nil:
-			c.visits = append(c.visits, e)
 		case e.Claim != nil:
 			c.claims = append(c.claims, e)
 		case e.Final != nil && e.Node == record.Office:
 			c.office = e
 		case e.Final != nil:
 			c.finals = append(c.finals, e)
-			c.Happened["MiB from neighbours"] += e.Final.Status.Received.Site >> 20
 		case e.Command != nil:
 			c.commands[e.Command.Name] = append(c.commands[e.Command.Name], e)
 			if e.succeeded() {
@@ -138,18 +129,12 @@ func (c *checker) addSave(e *event) {
 func (c *checker) addFault(e *event) {
 	c.faults = append(c.faults, e)
 	c.faultsOf[e.Node] = append(c.faultsOf[e.Node], e)
-	switch {
-	case e.Fault.Detail == record.WholeZone:
-		c.Happened["zone "+e.Fault.Zone+" "+string(e.Fault.Kind)]++
-	case e.Fault.Server || e.Fault.Kind == record.Join || e.Fault.Kind == record.Retire:
+	if e.Fault.Server || e.Fault.Kind == record.Join || e.Fault.Kind == record.Retire {
 		c.Happened["server "+string(e.Fault.Kind)]++
-	default:
+	} else {
 		c.Happened["device "+string(e.Fault.Kind)]++
 	}
 }
-
-// long reports whether the run was a long one, to which more rules apply.
-func (f *facts) long() bool { return f.finals[0].Final.Long }
 
 // struck reports whether one of kinds was in force on node at some time between from and to.
 func (f *facts) struck(node string, kinds []record.FaultKind, from, to time.Time) bool {
@@ -165,7 +150,7 @@ func (f *facts) rotted(node, name string, from, to time.Time) bool {
 	})
 }
 
-// withinAssumptions reports whether at most one server, or one zone, was out at a time
+// withinAssumptions reports whether at most one server was out at a time
 // between from and to, and every server's machine kept up.
 func (f *facts) withinAssumptions(from, to time.Time) bool {
 	var out []*event
@@ -173,7 +158,7 @@ func (f *facts) withinAssumptions(from, to time.Time) bool {
 		if !e.Fault.Server || !e.overlaps(from, to) {
 			continue
 		}
-		if e.Fault.Kind == record.Starved || slices.ContainsFunc(out, func(o *event) bool { return o.zone() != e.zone() && o.overlaps(e.Start, e.End) }) {
+		if e.Fault.Kind == record.Starved || slices.ContainsFunc(out, func(o *event) bool { return o.Node != e.Node && o.overlaps(e.Start, e.End) }) {
 			return false
 		}
 		out = append(out, e)

@@ -14,12 +14,10 @@ import (
 // revision is an entry of the final log, with its bytes.
 type revision struct {
 	record.Revision
-	position int    // in the log
-	name     string // the last part of its path
-	shape    content.Shape
-	fetched  bool
-	parent   *revision
-	child    *revision
+	name    string // the last part of its path
+	shape   content.Shape
+	fetched bool
+	parent  *revision
 }
 
 // state is what a name held from some revision on.
@@ -32,20 +30,16 @@ type state struct {
 type history struct {
 	log       []*revision
 	byID      map[string]*revision
-	timeline  map[string][]state          // by name, each starting with its absence
-	published map[content.Shape]bool      // under a name that is not scratch
-	origin    map[content.Shape]*revision // the first with those bytes
+	timeline  map[string][]state     // by name, each starting with its absence
+	published map[content.Shape]bool // under a name that is not scratch
 	// acknowledged is a time by which each revision surely was.
 	acknowledged map[*revision]time.Time
 }
 
 func (c *checker) buildHistory() {
-	c.history = history{byID: map[string]*revision{}, timeline: map[string][]state{}, published: map[content.Shape]bool{}, origin: map[content.Shape]*revision{}}
+	c.history = history{byID: map[string]*revision{}, timeline: map[string][]state{}, published: map[content.Shape]bool{}}
 	for _, entry := range c.finals[0].Final.Log {
-		r := &revision{Revision: entry, position: len(c.log), name: path.Base(entry.Path), parent: c.byID[entry.Parent]}
-		if r.parent != nil {
-			r.parent.child = r
-		}
+		r := &revision{Revision: entry, name: path.Base(entry.Path), parent: c.byID[entry.Parent]}
 		if r.isTwin() {
 			r.name = r.parent.name
 		}
@@ -61,9 +55,6 @@ func (c *checker) buildHistory() {
 	for _, r := range c.log {
 		if record.IsDirectory(r.name) {
 			continue
-		}
-		if r.shape != content.Absent && c.origin[r.shape] == nil {
-			c.origin[r.shape] = r
 		}
 		if r.shape != content.Absent && (!scratch(r.name) || r.followed() || c.lostBehindBackup(r)) {
 			c.published[r.shape] = true
@@ -122,10 +113,21 @@ func (c *checker) lineage(save *event) []content.Shape {
 	for {
 		base := c.author[seen[len(seen)-1]]
 		if base == nil || base.Node != save.Node || c.published[base.Save.Result] && !c.resurfaced(base, save) {
-			return seen
+			return append(seen, c.broughtBack(save)...)
 		}
 		seen = append(seen, base.Save.Base)
 	}
+}
+
+// broughtBack lists the device's own saves that an old disk may have put under save's name after its program read it.
+// They were unsent at the kill that the disk dates from. Programs on one device never conflict, so it may replace those unread.
+func (f *facts) broughtBack(save *event) (shapes []content.Shape) {
+	for _, e := range f.family[record.Family(save.Save.Path)] {
+		if e.Node == save.Node && e.Save.Result != content.Absent && f.unsentOnOldDisk(e, save.Save.Opened, save.Start) != nil {
+			shapes = append(shapes, e.Save.Result)
+		}
+	}
+	return shapes
 }
 
 // unsentOnOldDisk finds an old disk, put back between from and to, that dates from when no wait had vouched for save.

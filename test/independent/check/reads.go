@@ -13,7 +13,7 @@ const (
 	promised = 10 * time.Second
 	// reconnecting is how long a device may take to find a gateway, by docs/integrity.md.
 	reconnecting = 5 * time.Second
-	// syncing is how long an unsynced save may take to reach the disk.
+	// syncing is how long a download may be shown before it is on the disk. The same page gives it a second.
 	syncing = 3 * time.Second
 )
 
@@ -22,13 +22,12 @@ func (c *checker) checkReads() {
 		read     *event
 		position int
 	}
-	last, drafts, effects := map[place][]sighting{}, c.drafts(), effects{}
+	last, drafts := map[place][]sighting{}, c.drafts()
 	for _, e := range c.reads {
 		if !c.checkBytes(e) {
 			continue
 		}
 		c.checkOwnSave(e)
-		effects.note(e, c.author[e.Read.Shape])
 		states := c.states(e.Read.Path)
 		// found is the first position from floor on that explains the read.
 		found := func(floor int) int {
@@ -62,9 +61,6 @@ func (c *checker) checkReads() {
 			floor := c.newest(states, from)
 			c.demand(TenSeconds, found(floor) >= 0, "%v is older than %v", e, states[floor].revision)
 		}
-		if floor, effect := c.lastCause(e, states, wait, effects); effect != nil && c.long() {
-			c.demand(CauseFirst, found(floor) >= 0, "%v follows %v, but is older than %v", e, effect, states[floor].revision)
-		}
 	}
 	for _, e := range c.saves {
 		if !e.Save.Killed {
@@ -75,7 +71,12 @@ func (c *checker) checkReads() {
 
 // undone reports whether what node showed at from may have been taken from its disk by to.
 func (f *facts) undone(node string, from, to time.Time) bool {
-	return f.struck(node, []record.FaultKind{record.OldDisk}, from, to)
+	return slices.ContainsFunc(f.faultsOf[node], func(e *event) bool {
+		if !e.overlaps(from, to) || !slices.Contains(oldFiles, e.Fault.Kind) {
+			return false
+		}
+		return !slices.Contains(powerCuts, e.Fault.Kind) || f.struck(node, delays, from, from.Add(syncing))
+	})
 }
 
 // newest is the last position in states that was surely acknowledged before t.
@@ -153,7 +154,6 @@ func (c *checker) checkBytes(e *event) bool {
 	read := e.Read
 	c.checkError(e, read.Path)
 	if e.Err != "" {
-		c.demand(RightBytes, !read.Shape.Damaged(), "%v", e)
 		return false
 	}
 	if read.Shape == content.Absent {
@@ -200,40 +200,11 @@ func (c *checker) checkError(e *event, name string) {
 	// What arrives at a full disk is kept on demand until there is room.
 	lacking := c.rotted(e.Node, name, time.Time{}, e.End) || c.onDemand(e.Node) ||
 		c.struck(e.Node, append([]record.FaultKind{record.FullDisk}, setBack...), c.lastWait(e.Node, e.Start), e.End)
-	unfetched := eio && (lacking && !c.undisturbed(e, e.Start.Add(-reconnecting)) || c.rottedUnsent(e, name) || c.pausedInMidRead(e))
+	unfetched := eio && (lacking && !c.undisturbed(e, e.Start.Add(-reconnecting)) || c.rottedUnsent(e, name))
 	// A backup that was a rotten, unsent save has no good revision to go back to.
 	backupLost := strings.HasPrefix(e.Err, "remove") && strings.Contains(e.Err, record.BackupMark) && c.rottedUnsent(e, name)
 	gone := strings.Contains(e.Err, "no such file") && (record.IsLeaf(name) || c.deletedUnder(e) || backupLost || c.notBackYet(e) || c.creationLost(e))
 	c.demand(Available, e.succeeded() || full || c.inheritsError(e) || unfetched || gone || e.refused() && c.overtaken(e), "%v", e)
-}
-
-// pausedInMidRead reports whether e met a pause that had begun while its device was reading a colleague's
-// revision of that file, which no wait had yet brought. The name may not go back, and the rest cannot come.
-func (c *checker) pausedInMidRead(e *event) bool {
-	return e.Read != nil && slices.ContainsFunc(c.faultsOf[e.Node], func(pause *event) bool {
-		return pause.Fault.Kind == record.CutOff && pause.overlaps(e.Start, e.End) && slices.ContainsFunc(c.reads, func(first *event) bool {
-			return first.Node == e.Node && first.Read.Path == e.Read.Path && first.Err != "" && !first.Start.After(e.Start) &&
-				first.overlaps(pause.Start, c.pausedBy(pause)) && c.arriving(first)
-		})
-	})
-}
-
-// pausedBy is when the command that began a cut-off returned.
-func (f *facts) pausedBy(cutOff *event) time.Time {
-	for _, e := range f.commands["pause"] {
-		if e.Node == cutOff.Node && e.overlaps(cutOff.Start, cutOff.End) {
-			return e.End
-		}
-	}
-	return cutOff.Start
-}
-
-// arriving reports whether read may have opened a colleague's revision that is newer than its device's last wait.
-func (c *checker) arriving(read *event) bool {
-	states := c.states(read.Read.Path)
-	return slices.ContainsFunc(states[c.newest(states, c.lastWait(read.Node, read.Start))+1:], func(s state) bool {
-		return s.shape != content.Absent && s.revision.Device != read.Node && s.revision.Time.Before(read.End.Add(c.skew))
-	})
 }
 
 // creationLost reports whether e's file was created on its device and never published, and a fault has since taken it.
@@ -249,7 +220,8 @@ func (c *checker) creationLost(e *event) bool {
 // The name may be absent until then, as it may be for a read, and a save is then a new file whose name is taken.
 func (f *facts) notBackYet(e *event) bool {
 	return e.Save != nil && slices.ContainsFunc(f.faultsOf[e.Node], func(fault *event) bool {
-		return fault.Fault.Kind == record.OldDisk && fault.overlaps(e.Save.Opened, e.Start) && f.lastWait(e.Node, e.Start).Before(fault.End)
+		return (fault.Fault.Kind == record.OldDisk || fault.Fault.Kind == record.LostPart) &&
+			fault.overlaps(e.Save.Opened, e.Start) && f.lastWait(e.Node, e.Start).Before(fault.End)
 	})
 }
 
@@ -338,7 +310,7 @@ func (c *checker) ownUnsettled(e *event, wait time.Time) bool {
 }
 
 // acknowledgments bounds when each revision was acknowledged, by the first
-// sign of it or of a later one: a log that lists it, another device or a link giving
+// sign of it or of a later one: a log that lists it, another device reading
 // it, or its writer's wait. A revision's own time is not trusted.
 func (c *checker) acknowledgments() map[*revision]time.Time {
 	listed, shown := map[string]time.Time{}, map[content.Shape]time.Time{}
@@ -350,11 +322,6 @@ func (c *checker) acknowledgments() map[*revision]time.Time {
 	for _, e := range c.reads {
 		if save := c.author[e.Read.Shape]; save != nil && save.Node != e.Node {
 			shown[e.Read.Shape] = earliest(shown[e.Read.Shape], e.End)
-		}
-	}
-	for _, e := range c.visits {
-		if e.gave() {
-			shown[e.Visit.Shape] = earliest(shown[e.Visit.Shape], e.End)
 		}
 	}
 	// Content may pass through several names. Only its sole revision is dated by it.

@@ -12,11 +12,9 @@ import (
 	"vouch/internal/device/fetch"
 	"vouch/internal/device/outbox"
 	"vouch/internal/device/syncer"
-	"vouch/internal/link"
 	"vouch/internal/neighbours"
 	"vouch/internal/rpc"
 	"vouch/internal/sim/check"
-	"vouch/internal/sim/fleet/gauge"
 	"vouch/internal/sim/fleet/liar"
 	"vouch/internal/sim/workload"
 	"vouch/internal/wire"
@@ -31,7 +29,7 @@ type Config struct {
 	Gateways []string
 	Folders  []*Folder
 	Blocks   *Blocks
-	Gauge    *gauge.Gauge
+	Gauge    *Gauge
 	Recorder *check.Recorder
 	Office   *Office
 	Within   func(func() error) error // Runs something on the device's own network.
@@ -77,7 +75,7 @@ func New(ctx context.Context, cfg Config) *Device {
 	}
 	d.given.blocks = cfg.Blocks
 	site := neighbours.Host{Store: &d.given, Giving: d.liar.Giving, Listen: d.listen, Dial: d.dialNeighbour}
-	d.syncer = syncer.New(syncer.Config{Site: site, Gateways: cfg.Gateways, Dialer: cfg.Dialer, Build: "light", Logger: discard, OnStatus: d.countConnection})
+	d.syncer = syncer.New(syncer.Config{Site: site, Gateways: cfg.Gateways, Dialer: cfg.Dialer, Build: "light", Logger: discard, OnStatus: d.Gauge.connected})
 	return d
 }
 
@@ -182,9 +180,3 @@ func (d *Device) Close() {
 
 // Inspect does nothing, since there is no disk to look at.
 func (*Device) Inspect(context.Context) error { return nil }
-
-func (d *Device) countConnection(status link.Status) {
-	if status.Connected {
-		d.Gauge.Add(gauge.Reading{Connects: 1})
-	}
-}

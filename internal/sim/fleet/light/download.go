@@ -81,7 +81,7 @@ func (d *Device) install(l *local, f *file, r *wire.Revision, fetched bool) {
 		return
 	}
 	d.recordShown(l.member, r)
-	d.Gauge.Arrived(r, d.Recorder.Now(), fetched)
+	d.Gauge.arrived(r, d.Recorder.Now(), fetched)
 	if l.since = r.Seq + 1; l.latest == r {
 		l.latest, l.since = nil, 0
 	}
@@ -96,7 +96,7 @@ func (d *Device) obtain(f *Folder, have *wire.Content, want *file, inline fetch.
 	}
 	var staged *stage
 	if inline == nil {
-		staged = d.claim(f, have, want.content, streams)
+		staged = d.claim(f, want.content, streams)
 	}
 	get := func(index int) (err error) {
 		var scratch spare.Scratch
@@ -117,7 +117,7 @@ func (d *Device) obtain(f *Folder, have *wire.Content, want *file, inline fetch.
 			return errNotInline
 		default:
 			request := &wire.GetBlockRequest{Folder: f.ID, Hash: hash[:], Size: uint32(size), Base: fetch.LikelyBase(have, want.content, hash)}
-			if data, err = d.fetchBlock(fetch.At(d.ctx, index), request, base); err != nil {
+			if data, err = d.fetchBlock(d.ctx, request, base); err != nil {
 				return err
 			}
 		}
@@ -197,7 +197,7 @@ func (s *stage) has(hash wire.Hash) (fetched bool) {
 }
 
 // claim takes over a prefetch. That waits for all blocks under way, so it calls streams if the first is in sooner.
-func (d *Device) claim(f *Folder, have, want *wire.Content, streams func()) *stage {
+func (d *Device) claim(f *Folder, want *wire.Content, streams func()) *stage {
 	if want.GetSize() > wire.BlockSize {
 		ctx, cancel := context.WithCancel(d.ctx)
 		defer cancel()
@@ -208,7 +208,7 @@ func (d *Device) claim(f *Folder, have, want *wire.Content, streams func()) *sta
 			}
 		}()
 	}
-	staged, _ := d.prefetches.Claim(f.ID, have, want)
+	staged, _ := d.prefetches.Claim(f.ID, want)
 	if staged != nil {
 		d.dropStage(staged)
 	}

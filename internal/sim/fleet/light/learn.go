@@ -73,9 +73,9 @@ func (d *Device) Learn(update *wire.Update) error {
 // fallBehind notes a revision before the cursor passes it.
 func (d *Device) fallBehind(m *membership, r *wire.Revision) *local {
 	l := m.local(r.File)
-	l.noteRival(r, d.name)
+	l.noteRival(r)
 	if l.latest = r; l.since == 0 && (r.Device != d.name || len(l.ops) == 0) {
-		l.since = min(r.Seq, m.cursor()+1) // A snapshot may have skipped others.
+		l.since = r.Seq
 	}
 	return l
 }

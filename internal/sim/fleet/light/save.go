@@ -1,7 +1,6 @@
 package light
 
 import (
-	"cmp"
 	"crypto/rand"
 	"encoding/binary"
 	"slices"
@@ -86,7 +85,7 @@ func (d *Device) run(m *membership, key appKey, a *app) {
 
 // open waits, as an application's read would, for bytes that are on their way.
 func (d *Device) open(m *membership, name string) *file {
-	if l := cmp.Or(m.coming(name), m.names[name]); l != nil {
+	if l := m.coming(name); l != nil {
 		for before := l.shown; l.wanted && l.shown == before && d.connected; {
 			d.progress.Wait()
 		}

@@ -1,0 +1,132 @@
+package files
+
+import (
+	"errors"
+	"slices"
+	"sync"
+	"time"
+
+	"vouch/internal/device/content"
+	"vouch/internal/device/incident"
+	"vouch/internal/device/outbox"
+	"vouch/internal/device/report"
+	"vouch/internal/device/verdict"
+	"vouch/internal/wire"
+)
+
+const (
+	maxNotices = 100
+	retryDelay = time.Second
+	settleTick = 20 * time.Millisecond
+)
+
+// health is what has gone wrong, and the work of putting it right.
+type health struct {
+	damaged   map[key]error // Files with bytes that could not be repaired yet.
+	refusals  map[key]struct{}
+	examined  map[*op]time.Time // See examineResting.
+	notices   []report.Problem
+	repaired  int
+	strays    int
+	incidents incident.Log
+
+	welcomed bool // The servers have listed this device's folders since it started.
+	reviews  int  // Walks under way that may find more to publish or follow.
+	retryNow bool
+	attend   signal
+	wakeAt   time.Time // When upkeep runs next if nothing attends to it. Zero for never.
+}
+
+func newHealth() health {
+	return health{
+		damaged: map[key]error{}, refusals: map[key]struct{}{},
+		attend: newSignal(),
+	}
+}
+
+// reports holds what the content store says. It may call with the core locked, so these have a lock of their own.
+type reports struct {
+	mu     sync.Mutex
+	damage []content.Damage
+	hashed []hashedBlock
+}
+
+type hashedBlock struct {
+	outbox.Block
+	draft *content.Draft
+}
+
+func (c *Core) noteDamage(damage content.Damage) {
+	c.reports.mu.Lock()
+	defer c.reports.mu.Unlock()
+	c.reports.damage = append(c.reports.damage, damage)
+	c.attend.raise()
+}
+
+func (c *Core) noteHashed(draft *content.Draft, block int, hash wire.Hash) {
+	if c.connected.Load() {
+		c.reports.mu.Lock()
+		defer c.reports.mu.Unlock()
+		c.reports.hashed = append(c.reports.hashed, hashedBlock{outbox.Block{Index: block, Hash: hash, Size: wire.BlockSize}, draft})
+		c.outbox.Uploadable.Raise()
+	}
+}
+
+func (r *reports) takeHashed() (block hashedBlock, ok bool) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if ok = len(r.hashed) > 0; ok {
+		block, r.hashed = r.hashed[0], r.hashed[1:]
+	}
+	return block, ok
+}
+
+// hearDamage takes in the content store's reports.
+func (c *Core) hearDamage() {
+	c.reports.mu.Lock()
+	reported := c.reports.damage
+	c.reports.damage = nil
+	c.reports.mu.Unlock()
+	for _, damage := range reported {
+		f := c.folderWithID(damage.Name.Folder)
+		if f == nil || errors.Is(damage.Err, errRebuilding) {
+			continue
+		}
+		e := c.get(key{f, damage.Name.File})
+		if !e.exists() {
+			e, _ = c.find(damage.Name.Path)
+		}
+		switch {
+		case errors.Is(damage.Err, content.ErrFlipped):
+			c.noteFlip(damage.Name.Path)
+		case damage.Err == nil:
+			c.repaired++
+			c.noteIncident(damage.Name.Path, verdict.OfFound(verdict.Found{}))
+			if e != nil {
+				c.mirror.Mark(f.shared(), e.Place, false) // The repair may have had to make its body anew.
+			}
+		case e != nil && e.Saved != nil && !e.Saved.Partial:
+			c.noteDamaged(e, damage.Err)
+		}
+	}
+}
+
+func (c *Core) noteDamaged(e *file, err error) {
+	if c.damaged[e.key] == nil {
+		c.attend.raise()
+		c.wantRepair(e)
+	}
+	c.damaged[e.key] = err
+}
+
+// wantRepair leaves a save that is on its way out to its upload, which knows whether the servers can help.
+func (c *Core) wantRepair(e *file) {
+	if !e.folder.Writer || !slices.ContainsFunc(c.queued[e.key], func(o *op) bool { return o.Bytes != nil }) {
+		c.want(e.key, e.Saved.Content)
+	}
+}
+
+// notify tells the person of something that is over and needs no remedy.
+func (c *Core) notify(path, message string) {
+	c.notices = append(c.notices[max(0, len(c.notices)+1-maxNotices):], report.Problem{Path: path, Message: message})
+}

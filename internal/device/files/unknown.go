@@ -1,0 +1,106 @@
+package files
+
+import (
+	"fmt"
+	"strings"
+	"syscall"
+	"time"
+
+	"vouch/internal/wire"
+)
+
+// Between the loss of an index and catching up with the servers, a folder's names
+// are unknown. Applications wait for them while that may help, and then get an error.
+
+const (
+	// connectPatience is how long after its start a client counts as about to connect.
+	connectPatience = 5 * time.Second
+	rebuildPatience = 30 * time.Second
+)
+
+var errUnknown = fmt.Errorf("the index was lost, and only the servers know what is here: %w", syscall.EIO)
+
+// namesUnknown takes nil for the list of folders.
+func (c *Core) namesUnknown(f *folder) bool {
+	if f == nil {
+		return !c.welcomed && c.inDoubt()
+	}
+	return f.Rebuilding && (f.Member || !c.welcomed) && !c.rebuilder.KnowsNames(f.shared())
+}
+
+// awaitNames holds an application's call while the servers may soon say what a
+// folder holds, or it is being changed out of order. The core is locked, and is unlocked meanwhile.
+func (c *Core) awaitNames(f *folder) {
+	for c.ctx.Err() == nil && (c.namesUnknown(f) && c.mayHearSoon(c.rebuilder.LastProgress()) || c.isOutOfOrder(f)) {
+		changed := c.nextChange()
+		c.unlock()
+		select {
+		case <-changed:
+		case <-time.After(settleTick):
+		}
+		c.mu.Lock()
+	}
+}
+
+func (c *Core) mayHearSoon(since time.Time) bool {
+	return time.Since(c.opened) < connectPatience || c.connected.Load() && time.Since(since) < rebuildPatience
+}
+
+// knownFolder returns the folder that has a name, or why there is none.
+func (c *Core) knownFolder(name string) (*folder, error) {
+	c.awaitNames(nil)
+	if err := c.checkRecorded(spot{folderList, 0, name}); err != nil {
+		return nil, err
+	}
+	f := c.folderNamed(name)
+	switch {
+	case f == nil && c.namesUnknown(nil):
+		return nil, errUnknown
+	case f == nil:
+		return nil, syscall.ENOENT
+	}
+	return f, nil
+}
+
+// findKnown is find for a path that a person or an application named.
+func (c *Core) findKnown(name string) (*file, error) {
+	if top, _, _ := strings.Cut(strings.TrimLeft(name, "/"), "/"); top != "" {
+		f, err := c.knownFolder(top)
+		if err != nil {
+			return nil, err
+		}
+		c.awaitNames(f)
+	}
+	return c.walk(name, c.knownAt)
+}
+
+// knownAt returns the entry that has a place, or why there is none.
+func (c *Core) knownAt(f *folder, place *wire.Place) (*file, error) {
+	if err := c.checkKnown(f, spotOf(f, place)); err != nil {
+		return nil, err
+	}
+	if e := c.at(f, place); e != nil {
+		return e, nil
+	}
+	return nil, syscall.ENOENT
+}
+
+func (c *Core) checkKnown(f *folder, s spot) error {
+	if c.namesUnknown(f) {
+		return errUnknown
+	}
+	return c.checkRecorded(s)
+}
+
+// awaitListing is awaitNames for a listing, and fails one that could be wrong.
+func (c *Core) awaitListing(directory Node) error {
+	f := c.folderOf(directory)
+	if c.awaitNames(f); directory == Root {
+		return c.checkKnown(nil, listingOf(folderList, 0))
+	}
+	e, err := c.directory(directory)
+	if err != nil {
+		return err
+	}
+	return c.checkKnown(f, listingOf(f, e.id))
+}
