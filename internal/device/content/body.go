@@ -25,6 +25,7 @@ type body struct {
 	doomed  atomic.Bool
 	// evictions changes under mu. A check that it changes beneath has not seen the file whole.
 	evictions atomic.Uint64
+	present   sync.Map // For each placed block that was found whole, the evictions at the time.
 
 	mending  clock.Mutex // One repair at a time. Taken before mu.
 	incident *incident
@@ -118,9 +119,10 @@ func (v *Version) readFlat(ctx context.Context, pages []byte, offset int64) erro
 }
 
 func (v *Version) readVerified(block int, pages []byte, within int) (sound bool, _ error) {
-	if sums := v.blockSums(block); sums != nil {
+	sums, evictions := v.blockSums(block), v.body.evictions.Load()
+	if sums != nil && v.isPresent(block, evictions) {
 		n, err := v.readStored(block, pages, within)
-		return err == nil && n == len(pages) && sums.Match(within/pageSize, pages), err
+		return err == nil && n == len(pages) && v.body.evictions.Load() == evictions && sums.Match(within/pageSize, pages), err
 	}
 	data, giveBack := v.store.borrow(v.content.BlockLength(block))
 	defer giveBack()
@@ -128,7 +130,9 @@ func (v *Version) readVerified(block int, pages []byte, within int) (sound bool,
 		return false, err
 	}
 	copy(pages, data[within:])
-	v.learnSums(block, data)
+	if v.notePresent(block, evictions); sums == nil {
+		v.learnSums(block, data)
+	}
 	return true, nil
 }
 

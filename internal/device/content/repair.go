@@ -113,11 +113,13 @@ func (v *Version) fetchAndMend(ctx context.Context, block int) ([]byte, error) {
 		return nil, err
 	}
 	// The reader gets its bytes even if the disk will not take them.
+	evictions := v.body.evictions.Load()
 	item, damaged, err := v.mend(name, block, good)
 	if damaged {
 		v.store.report(Damage{Name: name, Quarantine: item, Err: err})
 	}
 	if err == nil {
+		v.notePresent(block, evictions)
 		v.keepSums(block, sums)
 	}
 	return good, nil
