@@ -100,13 +100,13 @@ func (p *prefetch[S]) run(ctx context.Context, staging Staging[S]) {
 	defer cancel()
 	var fetches errgroup.Group
 	fetches.SetLimit(prefetchWindow)
-	moving := &places{taken: make(chan struct{}, prefetchWorkers)}
+	moving := &places{freed: make(chan struct{}, 1)}
 	ctx = context.WithValue(ctx, placesKey{}, moving)
 	claimed := p.feed(ctx, staging.Room, &moving.inSite, func(block *wire.Incoming) {
-		moving.taken <- struct{}{}
+		moving.take()
 		// A block that fails here is left to the download, which reports its own errors.
 		fetches.Go(func() error {
-			defer func() { <-moving.taken }()
+			defer moving.leave()
 			return stage.Fetch(ctx, int(block.Index), wire.Hash(block.Hash), int(block.Size))
 		})
 	})
