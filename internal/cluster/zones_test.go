@@ -49,3 +49,24 @@ func TestADrainIntoOneZoneIsRefused(t *testing.T) {
 	require.True(t, leavesOneZone(placement.New(m), "block4"))
 	require.False(t, leavesOneZone(placement.New(m), "meta1"))
 }
+
+func TestAZoneIsOneHoweverItIsTyped(t *testing.T) {
+	for _, typed := range []string{"Zürich", "ZÜRICH", "zürich ", "\tzürich", "zu\u0308rich", "\ufeffzürich\u00a0", "zürich\r"} {
+		in := func(metas, blocks string) Plan {
+			p := planIn(metas, blocks)
+			for i, server := range p.Servers {
+				p.Servers[i].Zone = strings.NewReplacer("z", "zürich", "Z", typed).Replace(server.Zone)
+			}
+			return p
+		}
+		m, err := in("zZbc", "zZbc").clusterMap()
+		require.NoError(t, err)
+		require.False(t, placement.New(m).Safe([]*wire.Server{m.Server("block1"), m.Server("block2")}), "%q", typed)
+		require.True(t, placement.New(m).Safe([]*wire.Server{m.Server("block2"), m.Server("block3")}), "%q", typed)
+		for _, group := range m.Groups {
+			require.NotSubset(t, group.Servers, []string{"meta1", "meta2"}, "%q", typed)
+		}
+		require.Contains(t, strings.Join(in("zZb", "abc").Warnings(), ""), `meta1, meta2 share zone "zürich"`)
+		require.Contains(t, strings.Join(in("abc", "zZb").Warnings(), ""), "zones that have block servers: 2.")
+	}
+}

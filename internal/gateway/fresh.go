@@ -80,7 +80,7 @@ func (s *Server) watchFreshness() {
 		s.dismissIfRemoved()
 		v := leaving.View{Layout: s.blocks.Layout(), Crawls: s.blocks.Crawls(), Starved: time.Since(slept) > freshnessCheck+starvedLag}
 		v.Fresh, v.Stale = s.freshness()
-		v.Zone = v.Layout.Map.Server(s.cfg.Name).GetZone()
+		v.Zone = v.Layout.Map.Server(s.cfg.Name).ZoneKey()
 		if _, v.Lost = s.blocks.Unreached(); !judge.Believes(v) {
 			continue
 		}
@@ -132,7 +132,7 @@ func (s *Server) askPeers(m *wire.ClusterMap) []leaving.Peer {
 	var asking sync.WaitGroup
 	for i, server := range others {
 		asking.Go(func() {
-			peers[i].Zone = server.Zone
+			peers[i].Zone = server.ZoneKey()
 			peers[i].Standing, _ = wire.GatewayStanding.Do(ctx, clients[server.Address], &wire.Empty{}) // Nil is silence.
 		})
 	}

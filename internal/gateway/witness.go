@@ -43,8 +43,8 @@ func noteOthers(conn *rpc.Conn, others *wire.Gateways) {
 // sharesZone reports a gateway that would fall silent together with this one, in a cluster that has to outlast that.
 func (s *Server) sharesZone(address string) bool {
 	layout := s.blocks.Layout()
-	zone := layout.Map.Server(s.cfg.Name).GetZone()
-	return zone != "" && layout.Zoned() && slices.ContainsFunc(layout.Map.Servers, func(other *wire.Server) bool { return other.Address == address && other.Zone == zone })
+	zone := layout.Map.Server(s.cfg.Name).ZoneKey()
+	return zone != "" && layout.Zoned() && slices.ContainsFunc(layout.Map.Servers, func(other *wire.Server) bool { return other.Address == address && other.ZoneKey() == zone })
 }
 
 // tellSilence has the devices that are also connected to a neighbour check on it. It moves nobody.

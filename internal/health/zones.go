@@ -32,10 +32,10 @@ func narrowRoles(m *wire.ClusterMap) (warnings []string) {
 	for _, server := range m.GetServers() {
 		roles[server.Role] = append(roles[server.Role], server)
 	}
-	if metas := roles["meta"]; len(metas) < placement.ZonesToOutlast && slices.ContainsFunc(metas, func(s *wire.Server) bool { return s.Zone != "" }) {
+	if metas := roles["meta"]; len(metas) < placement.ZonesToOutlast && slices.ContainsFunc(metas, func(s *wire.Server) bool { return s.ZoneKey() != "" }) {
 		warnings = append(warnings, fmt.Sprintf("zones that have metadata servers: %d. With fewer than %d, the loss of one stops the cluster", placement.CountZones(metas), placement.ZonesToOutlast))
 	}
-	if gateways := roles["gateway"]; placement.CountZones(gateways) == 1 && gateways[0].Zone != "" {
+	if gateways := roles["gateway"]; placement.CountZones(gateways) == 1 && gateways[0].ZoneKey() != "" {
 		warnings = append(warnings, fmt.Sprintf("every gateway is in zone %q, so its loss would cut off all devices", gateways[0].Zone))
 	}
 	return warnings
@@ -47,7 +47,7 @@ func huddledGroups(m *wire.ClusterMap) (count uint64, messages []string) {
 	for _, group := range m.GetGroups() {
 		members := map[string][]string{}
 		for _, name := range group.Servers {
-			zone := m.Server(name).GetZone()
+			zone := m.Server(name).ZoneKey()
 			members[zone] = append(members[zone], name)
 		}
 		for zone, names := range members {

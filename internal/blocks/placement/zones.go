@@ -14,10 +14,10 @@ type Zone struct{ name, server string }
 
 // ZoneOf returns a server's zone. One that names none is a zone of its own.
 func ZoneOf(server *wire.Server) Zone {
-	if server.Zone == "" {
-		return Zone{server: server.Name}
+	if key := server.ZoneKey(); key != "" {
+		return Zone{name: key}
 	}
-	return Zone{name: server.Zone}
+	return Zone{server: server.Name}
 }
 
 // CountZones returns how many zones the servers are in.

@@ -99,6 +99,11 @@ func Assign(servers []*wire.Server, groups []*wire.Group, size int, format uint3
 	if len(a.zones) < size {
 		return nil, fmt.Errorf("that leaves %d active metadata servers, and each group needs %d: add one first", len(a.zones), size)
 	}
+	for _, server := range servers {
+		if _, active := a.zones[server.Name]; active && format >= formats.ZoneKeys {
+			a.zones[server.Name] = server.ZoneKey()
+		}
+	}
 	for name, zone := range a.zones {
 		if zone == "" && format >= formats.OwnZones {
 			a.zones[name] = "\x00" + name

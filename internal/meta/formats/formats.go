@@ -7,7 +7,7 @@ package formats
 // The newest formats of a shard and of the control group.
 const (
 	Shard   = 6
-	Control = 4
+	Control = 5
 )
 
 // A shard's rules.
@@ -71,4 +71,6 @@ const (
 	People       = 4 // Users, groups, grants that end, farm tokens, and renamed or deleted folders.
 	Sites        = 4 // And office caches, and the address in a sighting.
 	OwnZones     = 4 // A metadata server that names no zone is in one of its own.
+
+	ZoneKeys = 5 // A zone is one however it is typed.
 )

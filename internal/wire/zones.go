@@ -1,0 +1,19 @@
+package wire
+
+import (
+	"strings"
+	"unicode"
+
+	"golang.org/x/text/unicode/norm"
+)
+
+// ZoneKey is what zones are compared by. Names that differ only in case, Unicode form or
+// characters that do not show are one zone: two copies in one place must never count as apart.
+func (s *Server) ZoneKey() string {
+	return strings.Map(func(r rune) rune {
+		if unicode.IsSpace(r) || !unicode.IsGraphic(r) {
+			return -1
+		}
+		return unicode.ToLower(unicode.ToUpper(r))
+	}, norm.NFKC.String(s.GetZone()))
+}
