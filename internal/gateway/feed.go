@@ -53,7 +53,7 @@ func (f *feed) publish(revisions []*wire.Revision) bool {
 		return true
 	}
 	s := f.shard.server
-	update := &wire.Update{Folder: f.folder, After: f.head, Revisions: revisions}
+	update := &wire.Update{Folder: f.folder, After: f.head, Revisions: wire.CreditPurges(revisions)}
 	f.head = cursorOf(revisions)
 	f.cost += homes.Cost(revisions)
 	f.recent = append(f.recent, published{update.After, revisions, update.SizeVT(), time.Now()})

@@ -22,3 +22,21 @@ func TestADeviceThatReturnsJustAfterAPurgeIsSentNothingOfTheFile(t *testing.T) {
 		late.locked(func() { require.Empty(t, late.inline) })
 	})
 }
+
+// Devices up to the sixth release crash at the deletion of a file that they do not know, if its author has just overwritten another.
+func TestWhatAPurgeLeavesReachesDevicesInTheNameOfNobodyWhoSaves(t *testing.T) {
+	rpctest.Simulate(t, func(t *testing.T) {
+		c := startCluster(t, gateway.Limits{})
+		author := c.join("author", wire.Permission_WRITE, 0)
+		author.save(random(100))
+		op := author.save(random(100))
+		author.hears(2)
+		require.NoError(t, c.admin.Purge(c.ctx, &wire.PurgeCommand{Folder: c.folder, Device: "admin", Purge: &wire.Purge{File: op.File}}))
+		require.Equal(t, "a purge (administrator)", author.hears(3)[2].Device)
+		var authors []string
+		for _, r := range c.join("late", wire.Permission_READ, 0).hears(3) {
+			authors = append(authors, r.Device)
+		}
+		require.Equal(t, []string{"author", "a purge (administrator)", "a purge (administrator)"}, authors)
+	})
+}

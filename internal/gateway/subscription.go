@@ -76,7 +76,7 @@ func (sub *subscription) fallBack() {
 }
 
 func (sub *subscription) send(update *wire.Update) {
-	update.Folder = sub.feed.folder
+	update.Folder, update.Revisions = sub.feed.folder, wire.CreditPurges(update.Revisions)
 	wire.DeviceUpdate.Insist(sub.session.conn, update)
 }
 

@@ -129,7 +129,7 @@ const maxBetweenHalves = 64
 
 // isRenamedOver reports whether a deletion is the second half of a rename, whose first was its author's last overwrite.
 func isRenamedOver(deleted, overwrite, deletion *wire.Revision) bool {
-	return overwrite != nil && deleted.GetKind() == wire.Kind_FILE && overwrite.File != deletion.File && overwrite.Seq < deletion.Seq &&
+	return overwrite != nil && deleted != nil && deleted.Kind == wire.Kind_FILE && overwrite.File != deletion.File && overwrite.Seq < deletion.Seq &&
 		deletion.Seq-overwrite.Seq <= maxBetweenHalves && entry.SameContent(deleted.Content, overwrite.Content)
 }
 

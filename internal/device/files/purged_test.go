@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"vouch/internal/meta/folder"
 	"vouch/internal/wire"
 )
 
@@ -200,5 +201,26 @@ func TestAPurgedDatabaseTakesItsJournalAlong(t *testing.T) {
 		a.wait()
 		require.Equal(t, tree{"travel-journal": "work"}, a.tree())
 		require.Equal(t, tree{"travel-journal": "half"}, a.keptAside())
+	})
+}
+
+func TestADeviceWithUnsentWorkTakesThePurgeOfAFileThatItNeverKnew(t *testing.T) {
+	inBubble(t, func(t *testing.T, s *servers) {
+		a, b := s.join("a"), s.join("b")
+		b.write("notes", "first")
+		settle(a, b)
+		a.disconnect()
+		a.write("mine", "work")
+		b.write("notes", "second")
+		b.write("pay", "figures")
+		b.wait()
+		s.purge(b.purgeOf("pay"))
+		time.Sleep(time.Minute)
+		missed, err := folder.Log(s.meta.View(), &wire.LogRequest{Folder: folderID, After: a.Cursor(folderID)})
+		require.NoError(t, err)
+		require.NoError(t, a.Learn(&wire.Update{Folder: folderID, Revisions: missed.Revisions}))
+		a.connect()
+		settle(a, b)
+		require.Equal(t, tree{"notes": "second", "mine": "work"}, requireSame(a, b))
 	})
 }
