@@ -287,7 +287,10 @@ func retry[Reply any](ctx context.Context, c *Client, folder uint64, try func(*c
 		if n != failing {
 			failing, since = n, time.Now()
 		}
-		reply, err := try(n)
+		var reply *Reply
+		if err = CheckPermit(ctx); err == nil {
+			reply, err = try(n)
+		}
 		n.endCall()
 		if !rpc.Retryable(err) {
 			return reply, err

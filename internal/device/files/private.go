@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"vouch/internal/device/entry"
-	"vouch/internal/device/intent"
 	"vouch/internal/device/sharing"
 	"vouch/internal/device/tree"
 	"vouch/internal/wire"
@@ -18,16 +17,7 @@ import (
 func (e *file) isPrivate() bool { return e != nil && e.Ignored && e.onceIgnored() }
 
 // draftMayLeave reports whether what is being written to a node is bound for the servers.
-func (c *Core) draftMayLeave(n *node) bool {
-	switch e := c.entryOf(n); {
-	case e == nil, n.work != nil && intent.IsPrivate(n.work.Parent):
-		return false
-	case e.Agreed == nil:
-		return !c.rules.Keeps(e.view())
-	default:
-		return !e.Vacated() || !c.leavesSync(e, e.Place)
-	}
-}
+func (c *Core) draftMayLeave(n *node) bool { return c.intent.IsBoundForServers(n) }
 
 // divert gives such a save a name of its own. The synced file comes back from the servers.
 func (c *Core) divert(e *file) {

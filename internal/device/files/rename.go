@@ -180,6 +180,6 @@ func (c *Core) move(p Process, e *file, place *wire.Place) {
 		if m.Evidence.Step == settle.Backup {
 			e.UnsyncedIn = new(c.cfg.Boot) // Should its new name be ignored.
 		}
-		c.publish(e, replacesEqual)
+		c.publish(e, replacesEqual || e.Vacated() && c.isTakenBack(e))
 	}
 }

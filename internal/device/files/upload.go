@@ -63,7 +63,7 @@ func (c *Core) takeUpload() *outbox.Upload {
 	}
 	isFirst := func(o *op) bool { return c.queued[o.key()][0] == o }
 	o, next := c.outbox.TakeUpload(func(o *op) bool {
-		return c.awaitsCatchUp(o.key()) || o.rotten && !isFirst(o) || o.folder.Rebuilding && o.tracked == nil && o.Bytes.GetBody() != 0 || o.folder.queue.WaitsItsTurn(o) || !c.mend(o)
+		return !c.mayLeave(o) || o.rotten && !isFirst(o) || o.folder.Rebuilding && o.tracked == nil && o.Bytes.GetBody() != 0 || o.folder.queue.WaitsItsTurn(o) || !c.mend(o)
 	})
 	if next == nil {
 		return nil
@@ -75,7 +75,27 @@ func (c *Core) takeUpload() *outbox.Upload {
 	u := &upload{op: o, core: c, first: isFirst(o), Reader: c.readerOf(o.folder, c.bytesOf(o), o.failures > 0)}
 	u.TroubleSince = o.troubleSince
 	next.Read, next.Finish, next.Splice = u.Read, u.finish, c.space.Stock.Splicer(o.key().shared(), next)
+	next.Permit = c.permit(func() bool { return c.mayLeave(o) })
 	return next
+}
+
+// mayLeave reports whether an op's bytes may be sent just now. Whatever keeps a queued file here drops its ops.
+func (c *Core) mayLeave(o *op) bool { return o.State != outbox.Gone && !c.awaitsCatchUp(o.key()) }
+
+// mayLeaveEarly is mayLeave for a block of a node's draft, or of the save that this has become.
+func (c *Core) mayLeaveEarly(n *node, k key, block hashedBlock) bool {
+	if n.work != nil && n.work.draft == block.draft {
+		return c.intent.MayLeaveEarly(n) && !c.awaitsCatchUp(c.entryOf(n).key)
+	}
+	return slices.ContainsFunc(c.queued[k], func(o *op) bool { return block.IsIn(o.Op.Content) && c.mayLeave(o) })
+}
+
+// permit makes an outbox.Upload.Permit.
+func (c *Core) permit(mayLeave func() bool) func() bool {
+	return func() (may bool) {
+		c.locked(func() { may = !c.closed && mayLeave() })
+		return may
+	}
 }
 
 // describeBlocks runs as a save is queued, before its own entry claims its blocks.
@@ -111,7 +131,8 @@ func (c *Core) takeEarlyUpload() *outbox.Upload {
 			return nil
 		}
 		for n := range c.working {
-			if n.work.draft == hashed.draft && n.folder.queue.MayUploadEarly() && c.draftMayLeave(n) && !c.awaitsCatchUp(c.entryOf(n).key) {
+			if n.work.draft == hashed.draft && n.folder.queue.MayUploadEarly() && c.entryOf(n) != nil {
+				k := c.entryOf(n).key
 				read := func(ctx context.Context, block outbox.Block) ([]byte, error) {
 					return hashed.draft.ReadBlock(ctx, block.Index, block.Hash)
 				}
@@ -119,7 +140,8 @@ func (c *Core) takeEarlyUpload() *outbox.Upload {
 					Folder: n.folder.Id, ID: n.work.Id, Blocks: []outbox.Block{hashed.Block}, Read: read, Recycle: content.Recycle,
 					Unasked: n.folder.queue.HasRoom() && hashed.Index < outbox.UnaskedBlocks && !c.supply.HasHolder(n.folder.shared(), hashed.Hash),
 				}
-				next.Splice = c.space.Stock.Splicer(c.entryOf(n).shared(), next)
+				next.Splice = c.space.Stock.Splicer(k.shared(), next)
+				next.Permit = c.permit(func() bool { return c.mayLeaveEarly(n, k, hashed) })
 				return next
 			}
 		}

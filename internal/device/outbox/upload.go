@@ -26,6 +26,8 @@ type Upload struct {
 	// Unasked has them sent at once, which saves a round trip.
 	Unasked bool
 
+	// Permit, if set, is asked just before each try to send anything. An upload that it refuses ends.
+	Permit func() bool
 	// Read returns a block that the servers lack, checked against its hash. Calls may overlap.
 	Read func(context.Context, Block) ([]byte, error)
 	// Splice, if set, describes what Read returned by blocks that the servers have, or returns nil.
@@ -49,6 +51,11 @@ type Block struct {
 // BlockOf describes a block of some content.
 func BlockOf(content *wire.Content, index int) Block {
 	return Block{index, content.BlockHash(index), content.BlockLength(index)}
+}
+
+// IsIn reports whether some content has the block, at its index.
+func (b Block) IsIn(content *wire.Content) bool {
+	return b.Index < wire.BlockCount(content.GetSize()) && content.BlockHash(b.Index) == b.Hash
 }
 
 // NeedUpload has an op's blocks uploaded before it is sent.

@@ -159,6 +159,16 @@ func (b *Book) KeepsNewFiles(e tree.File, place *wire.Place) bool {
 	return b.Match(e, place) >= sharing.Missing || b.WasPrivateName(e.Folder, place)
 }
 
+// ExtendsKeptName reports whether a new file would stay here without some of the endings of its name.
+func (b *Book) ExtendsKeptName(e tree.File) bool {
+	for i, c := range e.Place.Name {
+		if i > 0 && c == '.' && b.KeepsNewFiles(e, tree.PlaceIn(e.Place.Directory, string(e.Place.Name[:i]))) {
+			return true
+		}
+	}
+	return false
+}
+
 // LeavesSync reports whether a file that syncs would not if it were moved to a place.
 // One that merely matched the rules all along goes on syncing.
 func (b *Book) LeavesSync(e tree.File, to *wire.Place) bool {

@@ -88,3 +88,12 @@ func (o Operands) leadTo(input, name string) bool {
 	return input == o.To || strings.HasPrefix(input, o.To+"/") && path.Base(input) == name ||
 		slices.ContainsFunc(o.From, func(from string) bool { return input == path.Join(o.To, path.Base(from)) })
 }
+
+// CopiesOnlyTo reports whether p was told to copy one file, to a path that ends so.
+func (p *Program) CopiesOnlyTo(ending string) bool {
+	if p == nil || len(p.operands().From) != 1 {
+		return false
+	}
+	to := p.named.To
+	return strings.HasSuffix(to, "/"+ending) || strings.HasSuffix(path.Join(to, path.Base(p.named.From[0])), "/"+ending)
+}

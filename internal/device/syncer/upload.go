@@ -12,6 +12,7 @@ import (
 	"vouch/internal/blockcodec"
 	"vouch/internal/clock"
 	"vouch/internal/device/outbox"
+	"vouch/internal/link"
 	"vouch/internal/wire"
 )
 
@@ -35,6 +36,9 @@ func (s *Sender) sendUploads(run *session, source Source) {
 					}
 					return nil // The core knows, and reports it if it matters.
 				}
+				if errors.Is(err, link.ErrWithdrawn) {
+					return nil
+				}
 				if upload.IsEarly() && wire.DeferralIn(err).LacksRoom() {
 					return nil // No save needs these blocks yet, and those that are queued may fit.
 				}
@@ -51,6 +55,10 @@ func (s *Sender) sendUploads(run *session, source Source) {
 // sealed file is still queued from when it was being written, so a block that
 // another upload is sending is waited for.
 func (s *Sender) upload(ctx context.Context, upload *outbox.Upload) error {
+	ctx = link.WithPermit(ctx, upload.Permit)
+	if err := link.CheckPermit(ctx); err != nil {
+		return err
+	}
 	var done atomic.Int64
 	defer func() { s.uploaded.Add(-done.Load()) }()
 	count := func(block outbox.Block) {
@@ -152,7 +160,7 @@ func describe(blocks []outbox.Block) (hashes []byte, lengths []uint32) {
 }
 
 func (s *Sender) put(ctx context.Context, upload *outbox.Upload, part outbox.Block) error {
-	if err := ctx.Err(); err != nil {
+	if err := cmp.Or(ctx.Err(), link.CheckPermit(ctx)); err != nil {
 		return err
 	}
 	plain, err := upload.Read(ctx, part)

@@ -1,0 +1,48 @@
+package intent
+
+import (
+	"slices"
+
+	"vouch/internal/device/habits"
+	"vouch/internal/device/settle"
+	"vouch/internal/device/sharing"
+	"vouch/internal/device/tree"
+)
+
+// A block that has left cannot be taken back. So a draft's blocks leave only if nothing that its save would wait for could keep it here.
+
+// IsBoundForServers reports whether what is being written to an inode would be shared, as things stand.
+func (j *Judge) IsBoundForServers(n Inode) bool {
+	switch e := j.entryOf(n); {
+	case e.Entry == nil, n.Draft() != nil && IsPrivate(n.Draft().Parent):
+		return false
+	case e.Agreed == nil:
+		return !j.rules.Keeps(e)
+	default:
+		return !e.Vacated() || !j.rules.LeavesSync(e, e.Place)
+	}
+}
+
+// MayLeaveEarly reports whether the blocks of an inode's draft may be sent just now.
+func (j *Judge) MayLeaveEarly(n Inode) bool {
+	if !j.IsBoundForServers(n) {
+		return false
+	}
+	e := j.entryOf(n)
+	if _, mayBeNew := j.unread[e.Key]; mayBeNew || e.Alive() {
+		return !mayBeNew
+	}
+	return !j.mayBeRenamed(e) && !j.rules.AreBeingWritten(e) && j.AwaitedJob(e) == nil && !j.mayAwaitJob(e, n.Draft())
+}
+
+// mayBeRenamed reports a new file whose name may not be the one that the rules are to judge.
+func (j *Judge) mayBeRenamed(e tree.File) bool {
+	name := string(e.Place.Name)
+	return settle.IsTemporary(name) || sharing.Temporary(name) || sharing.Stem(name) != "" || j.HasUniqueName(e) || j.rules.ExtendsKeptName(e)
+}
+
+// mayAwaitJob is AwaitJob for a draft, whose programs may or may not end with it.
+func (j *Judge) mayAwaitJob(e tree.File, w *Draft) bool {
+	return habits.BringsTrees.Of(string(w.Writer)) && !w.Author.CopiesOnlyTo(j.core.Path(e)) ||
+		slices.ContainsFunc(w.writers, func(p Process) bool { return j.sources.MayFeed(j.Program(p), e.Folder.Key(e.Place.Directory), true) })
+}
