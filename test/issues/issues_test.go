@@ -1,10 +1,11 @@
-// Package issues checks issues that were once known, on the real programs. Each script starts a cluster of its
+// Package issues shows known bugs, open and fixed, on the real programs. Each script starts a cluster of its
 // own, prints its verdict last, and exits 0 only if Vouch is right. CONTROL=1 leaves its trigger out.
 package issues
 
 import (
 	"context"
 	"errors"
+	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -16,7 +17,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"vouch/internal/testbed"
+	"vouch/internal/testbed/known"
 )
+
+// chances is how often an open bug's script is run before its fault counts as gone. A fixed one's gets no second run.
+const chances = 4
 
 func TestMain(m *testing.M) { testbed.Main(m) }
 
@@ -24,30 +29,68 @@ func TestScriptsFindOnlyTheKnownIssues(t *testing.T) {
 	if os.Geteuid() != 0 {
 		t.Skip("the scripts mount disks and make network namespaces, which needs root")
 	}
-	for _, script := range fixed {
-		t.Run(script, func(t *testing.T) {
+	for _, s := range scripts(t) {
+		t.Run(s.issue+"/"+filepath.Base(s.name), func(t *testing.T) {
 			t.Parallel()
-			require.NoError(t, run(t, script))
+			verdict := s.run(t)
+			if s.fault == "" {
+				require.NoError(t, verdict)
+				return
+			}
+			for try := 1; try < chances && !strings.Contains(fmt.Sprint(verdict), s.fault); try++ {
+				verdict = s.run(t)
+			}
+			known.Fails(t, s.fault, verdict)
 		})
 	}
 }
 
-// run returns a script's verdict if it found Vouch wrong.
-func run(t *testing.T, script string) error {
+func TestEveryOpenIssueIsInTheManual(t *testing.T) {
+	manual, err := os.ReadFile("../../docs/known-issues.md")
+	require.NoError(t, err)
+	open := map[string]bool{}
+	for _, s := range scripts(t) {
+		open[s.issue] = open[s.issue] || s.fault != ""
+	}
+	for issue, isOpen := range open {
+		require.Equal(t, isOpen, strings.Contains(string(manual), "`issues/"+issue+"`"), issue)
+	}
+}
+
+// script is a row of testdata/scripts.tsv.
+type script struct{ issue, name, fault string }
+
+func scripts(t *testing.T) (all []script) {
+	table, err := os.ReadFile("testdata/scripts.tsv")
+	require.NoError(t, err)
+	for _, row := range strings.Split(strings.TrimSpace(string(table)), "\n")[1:] {
+		cells := append(strings.Split(row, "\t"), "")
+		all = append(all, script{cells[0], cells[1], cells[2]})
+	}
+	return all
+}
+
+// run returns the script's verdict if it found Vouch wrong. If it reached none, the error quotes nothing, so it matches no mark.
+func (s script) run(t *testing.T) error {
 	ctx, cancel := context.WithTimeout(t.Context(), 2*testbed.Patience)
 	defer cancel()
-	path, err := filepath.Abs(filepath.Join("testdata", script+".py"))
+	dir, err := filepath.Abs("testdata")
 	require.NoError(t, err)
-	cmd := exec.CommandContext(ctx, "/usr/bin/python3", "-B", path)
-	cmd.Env = append(os.Environ(), "VOUCH="+testbed.Program)
+	cmd := exec.CommandContext(ctx, "/usr/bin/python3", "-B", filepath.Join(dir, s.name+".py"))
+	cmd.Env = append(os.Environ(), "VOUCH="+testbed.Program, "PYTHONPATH="+dir)
 	cmd.Cancel, cmd.WaitDelay = func() error { return cmd.Process.Signal(syscall.SIGTERM) }, time.Minute // It clears its cluster away.
 	var stderr strings.Builder
 	cmd.Stderr = &stderr
 	output, err := cmd.Output()
-	if t.Logf("%s%s", output, &stderr); err == nil {
-		return nil
-	}
-	require.Equal(t, 1, cmd.ProcessState.ExitCode(), "the script could not run: %v", err)
+	t.Logf("%s%s", output, &stderr)
 	lines := strings.Split(strings.TrimSpace(string(output)), "\n")
-	return errors.New(lines[len(lines)-1])
+	switch last := lines[len(lines)-1]; {
+	case err == nil:
+		return nil
+	case cmd.ProcessState.ExitCode() == 1:
+		return errors.New(last)
+	case strings.HasSuffix(last, "set VOUCH_V5"):
+		t.Skip("it needs a build of the fifth release as $VOUCH_V5")
+	}
+	return fmt.Errorf("no verdict: %w", err)
 }

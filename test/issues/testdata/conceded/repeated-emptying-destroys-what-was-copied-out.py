@@ -1,0 +1,28 @@
+#!/usr/bin/env python3
+"""After the backup Ana copies a render from scratch to a lasting folder, and evicts both. An administrator empties scratch.
+A restore repeats the emptying, and so destroys the only copy that it had loaded. CONTROL=1: she moves the render with mv."""
+from scenes import *
+
+
+def story(w):
+    c, render = small(w, "scratch"), os.urandom(6 << 20)
+    ana = c.device("ana", "shared", "scratch")
+    put(ana.mount + "/scratch/final.raw", render)
+    settle(ana)
+    c.back_up()
+    ana.sh(("mv" if CONTROL else "cp") + " scratch/final.raw shared/")
+    settle(ana)
+    do(ana, "evict", ana.shared, ana.mount + "/scratch")
+    c.must("folder", "empty", "scratch", "--yes")
+    settle(ana)
+    c = c.successor().load()
+    say(c.loaded)
+    c.open()
+    ana.wait(40)
+    ben = c.device("ben", "shared", "scratch")
+    say(words(ana), "| restore:", ben.cmd("restore", ben.mount + "/scratch/final.raw").stderr)
+    kept = brief(render) in tree(ben.mount).values()
+    return kept, "the render can be had" if kept else "the render, which the backup had and nobody meant to delete, is in no folder and no history"
+
+
+main(story)

@@ -1,0 +1,25 @@
+#!/usr/bin/env python3
+"""A container has one file of the folder as a volume (-v film/scene.txt:/scene.txt). After `systemctl restart` it gives ESTALE for good.
+
+With HOW=edit there is no restart: a colleague appends to the file, with the same result.
+"""
+from boxes import Box, hand_over
+from field import *
+
+
+def test(demo, node, colleague):
+    node.sh("echo scene > scene.txt")
+    demo.settle()
+    box = Box(demo, "--bind", node / "scene.txt", "/scene.txt")
+    given(box.sh("cat /scene.txt") == (0, "scene"), "the volume does not work")
+    if os.environ.get("HOW") == "edit" and not CONTROL:
+        colleague.sh("echo more >> scene.txt")
+    elif not CONTROL:
+        hand_over(node)
+    demo.settle()
+    latest = colleague.files()["scene.txt"].decode().strip()
+    expect(until(lambda: box.sh("cat /scene.txt") == (0, latest), 10), f"10 s later the container still gets: {box.sh('cat /scene.txt')}")
+    return "the volume went on"
+
+
+main(test)

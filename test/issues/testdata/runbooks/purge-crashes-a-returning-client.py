@@ -1,0 +1,42 @@
+#!/usr/bin/env python3
+"""A purge crashes the client of a device that returns with unsent work, and again at every start.
+
+While Ana is offline, Ben edits one file and adds another, which is purged. Ana has saved something unrelated. When she connects,
+her client dies of a nil pointer, and takes the mount with it. CONTROL=1 has Ben delete the file instead."""
+from rblib import *
+
+
+def story(w):
+    c = Cluster(w, "cluster").start()
+    c.must("folder", "create", "shared")
+    ana, ben = c.device("ana"), c.device("ben")
+    put(ben.shared + "/notes.txt", "first")
+    settle(ben, ana)
+    need(ana.cmd("pause").returncode == 0, "cannot pause")
+    work = b"unrelated work"
+    put(ana.shared + "/mine.txt", work)
+    put(ben.shared + "/notes.txt", "second")
+    settle(ben)
+    put(ben.shared + "/payroll.csv", "a secret")
+    settle(ben)
+    if CONTROL:
+        ben.sh("rm shared/payroll.csv")
+    else:
+        c.must("purge", "shared/payroll.csv", "--yes")
+    settle(ben)
+    ana.cmd("resume")
+    crashes = 0
+    while crashes < 6 and until(lambda: not ana.alive(), 8):
+        crashes += 1
+        time.sleep(1)  # As its unit does.
+        ana.spawn("device", "--state", ana.state)
+    if crashes:
+        say(*[line for line in open(ana.log, errors="replace") if re.match(r"panic|vouch/internal/device/files", line)][:5])
+        panics = sum(line.startswith("panic:") for line in open(ana.log, errors="replace"))
+        return False, f"ana's client ended {crashes} times in a row, with {panics} panics; her save reached ben: {'mine.txt' in ben.tree()}"
+    settle(ana, ben)
+    want = {"notes.txt": "second", "mine.txt": brief(work)}
+    return ana.tree() == ben.tree() == want, f"the client lives, and has {sorted(ana.tree())}"
+
+
+main(story)
