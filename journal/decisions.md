@@ -17,7 +17,7 @@ After the loss of every server, only the decider's machine, the backups' machine
 | **The control group logs, and administrators copy the whole log** | Chosen |
 
 The command that applies a restriction logs it, so no route can leave one out. A new kind, such as a person's grant, needs only its place in `control/restrictions.go`.
-A new order on files needs a field in `wire.Order`, `Admin.ordered`, and a case in `carryOut`.
+A new order on files needs a field in `wire.Order`, `Admin.ordered`, and a case in `repetition.run`.
 
 The last decider's directory has everything, since each copies the whole log. The cluster knows the backups' paths, so a command on that machine writes there unasked.
 From another it waits for `decisions keep`, until the oldest uncopied decision is 3 s old. So a script of a thousand removals waits once if nothing is copying.
@@ -98,6 +98,6 @@ and `restore open` refuses until someone has answered for the missing decisions.
 
 ## Left
 
-- A repeated `empty` drops no history past the first revision that a device has added meanwhile. `fsck` then names the missing blocks until `drop-history` is run.
+- A repeated `empty` drops no history past the first revision that replaces later work. `fsck` then names the missing blocks until `drop-history` is run.
 - A recovery run from another machine than the decider's and the backups' must be given one of those directories.
 - The log is never trimmed, like the audit log.

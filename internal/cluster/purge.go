@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"path"
@@ -90,7 +91,7 @@ func (a *Admin) Purge(ctx context.Context, p *Purge) error {
 		order.Purges = append(order.Purges, purge)
 	}
 	var unknown error
-	err := a.purge(ctx, order, func() string {
+	err := a.purge(ctx, order, func(uint64) error { return nil }, func() string {
 		outcome := fmt.Sprintf(": %d revisions", p.Revisions)
 		unknown = a.findRemains(ctx, p)
 		if remains := slices.Concat(p.SharedWith, p.ConflictCopies, p.Backups); len(remains) > 0 {
@@ -104,9 +105,15 @@ func (a *Admin) Purge(ctx context.Context, p *Purge) error {
 	return err
 }
 
-func (a *Admin) purge(ctx context.Context, order *wire.Order, outcome func() string) error {
+// purge leaves the files that fail a check, and then fails itself.
+func (a *Admin) purge(ctx context.Context, order *wire.Order, check func(file uint64) error, outcome func() string) error {
 	return a.audited(ctx, order.Action, func() (string, error) {
+		var left error
 		for _, purge := range order.Purges {
+			if err := check(purge.File); err != nil {
+				left = errors.Join(left, err)
+				continue
+			}
 			err := a.Meta.Purge(ctx, &wire.PurgeCommand{Folder: order.Folder.Id, Purge: purge, Device: a.Dialer.Credentials.Peer().Name + wire.AdministratorSuffix})
 			if rpc.CodeOf(err) == rpc.Invalid {
 				return "", fmt.Errorf("a purge needs every metadata server upgraded: %w", err)
@@ -114,7 +121,9 @@ func (a *Admin) purge(ctx context.Context, order *wire.Order, outcome func() str
 				return "", err
 			}
 		}
-		if err := a.logOrder(ctx, order); err != nil { // Before the outcome, which can take long enough to be interrupted.
+		if left != nil {
+			return "", left
+		} else if err := a.logOrder(ctx, order); err != nil { // Before the outcome, which can take long enough to be interrupted.
 			return "", fmt.Errorf("it is purged, but a restore would bring it back: %w", err)
 		}
 		return outcome(), nil

@@ -8,13 +8,8 @@ import (
 	"slices"
 
 	"vouch/internal/decisions"
-	"vouch/internal/rewind"
-	"vouch/internal/rpc"
 	"vouch/internal/wire"
 )
-
-const historyKept = "Its history is kept. Before that order, a member had brought back old content or moved files to another folder, " +
-	"and the servers have lost that. Run 'vouch admin folder drop-history' once those files are back."
 
 // Repeat makes again the decisions that the cluster has lost, and tells of each. It reads the copies in some directories,
 // in this administrator's, and beside the backups. The orders named in waived stay undone. It may itself be repeated.
@@ -55,29 +50,24 @@ func (a *Admin) Repeat(ctx context.Context, homes, waived []string, tell func(st
 		return err
 	}
 	failures = errors.Join(failures, a.repeatWipes(ctx, all))
-	histories := map[uint64]decisions.History{}
-	for _, o := range orders {
-		if o.IsWaived() {
-			continue
-		} else if histories[o.Folder.Id].TimeOf == nil {
-			if histories[o.Folder.Id], err = a.history(ctx, o.Folder.Id); err != nil {
-				return err
-			}
-		}
-		about := o.About()
-		lacks, through, err := histories[o.Folder.Id].Lacks(o, isLogged)
-		again := o.CloneVT()
-		if again.Through, again.Waived = through, slices.Contains(waived, o.Name()); again.Waived {
-			tell("Leaving out " + about)
-			err = a.ordered(ctx, &wire.Order{Id: o.Id, Folder: o.Folder, Action: "leave out " + about, Waived: true}, func() (string, error) { return "", nil })
-		} else if lacks {
-			if tell("Repeating " + about); o.DropHistory && !o.MayDrop(through) {
-				tell(historyKept)
-			}
-			err = a.carryOut(ctx, o, again)
+	unsettled := map[uint64]bool{} // Folders in which an order has just failed, or a rewind been left out.
+	for i, o := range orders {
+		var err error
+		switch {
+		case o.IsWaived():
+		case slices.Contains(waived, o.Name()):
+			tell("Leaving out " + o.About())
+			unsettled[o.Folder.Id] = unsettled[o.Folder.Id] || o.Rewind != nil
+			err = a.ordered(ctx, &wire.Order{Id: o.Id, Folder: o.Folder, Action: "leave out " + o.About(), Waived: true}, func() (string, error) { return "", nil })
+		default:
+			r := repetition{Admin: a, first: o, tell: tell, unsettled: unsettled, earlier: orders[:i]}
+			err = r.run(ctx, isLogged)
 		}
 		if err != nil {
-			failures = errors.Join(failures, fmt.Errorf("%s: %w", about, err))
+			unsettled[o.Folder.Id], failures = true, errors.Join(failures, fmt.Errorf("%s: %w", o.About(), err))
+		}
+		if ctx.Err() != nil {
+			return cmp.Or(failures, ctx.Err())
 		}
 	}
 	return failures
@@ -113,35 +103,6 @@ func (a *Admin) repeatRestrictions(ctx context.Context, all []*wire.Restriction,
 	return nil
 }
 
-// carryOut repeats first as order, which has its reach in this history. A rewind that cannot be planned leaves no trace.
-func (a *Admin) carryOut(ctx context.Context, first *decisions.Order, order *wire.Order) (err error) {
-	switch {
-	case len(order.Purges) > 0:
-		return a.purge(ctx, order, func() string { return "" })
-	case order.Rewind == nil && !order.DropHistory:
-		return errors.New("only a later release can repeat it")
-	case order.Rewind != nil:
-		order.Rewind.Through, order.Rewind.Spared, order.Rewind.Repeats = order.Through, order.Spared, first.Undoing()
-		if _, err = a.PlanRewind(ctx, order.Rewind); rpc.CodeOf(err) == rpc.NotFound {
-			return fmt.Errorf("%w. Leave it out with --except", err)
-		}
-	}
-	if undoing := first.Undoing(); err == nil && undoing != nil {
-		err = a.Meta.Undoing(ctx, undoing)
-	}
-	switch {
-	case err != nil:
-	case order.DropHistory:
-		_, err = a.dropHistory(ctx, order, first)
-	default: // Only a plan from after the folder was told has all that authors have sent again.
-		var plan rewind.Plan
-		if plan, err = a.PlanRewind(ctx, order.Rewind); err == nil {
-			_, err = a.rewind(ctx, order, plan.Changes(), len(plan.Left()), first.TimeNs)
-		}
-	}
-	return err
-}
-
 func (a *Admin) history(ctx context.Context, folder uint64) (decisions.History, error) {
 	page, err := a.Meta.Snapshot(ctx, &wire.SnapshotRequest{Folder: folder})
 	return decisions.History{Head: page.GetCursor(), Expired: page.GetExpired(), Forks: page.GetForks(), Undoings: page.GetUndoings(), Recalled: page.GetRecalled(), TimeOf: func(seq uint64) (int64, error) {
@@ -151,20 +112,4 @@ func (a *Admin) history(ctx context.Context, folder uint64) (decisions.History, 
 		}
 		return reply.Revisions[0].TimeNs, nil
 	}}, err
-}
-
-// reach returns the last position up to which every revision is within an order's.
-func (a *Admin) reach(ctx context.Context, folder, through uint64, first *wire.Undoing) (uint64, error) {
-	for {
-		reply, err := a.Meta.History(ctx, &wire.HistoryRequest{Folder: folder, AfterSeq: through})
-		for _, r := range reply.GetRevisions() {
-			if !r.Within(through, first) {
-				return through, nil
-			}
-			through = r.Seq
-		}
-		if !reply.GetMore() {
-			return through, err
-		}
-	}
 }

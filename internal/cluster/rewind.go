@@ -35,19 +35,30 @@ func (a *Admin) PlanRewind(ctx context.Context, request *wire.RewindRequest) (st
 // log gets what it is about, and how many files it leaves.
 func (a *Admin) Rewind(ctx context.Context, folder *wire.Folder, request *wire.RewindRequest, changes, left rewind.Plan, about string) (rewind.Report, error) {
 	order := &wire.Order{Folder: folder, Action: fmt.Sprintf("rewind %q %s", folder.Name, about), Through: request.Through, Rewind: request}
-	for _, step := range left {
-		if step.Spared != 0 {
-			order.Spared = append(order.Spared, step.Spared)
-		}
-	}
-	slices.Sort(order.Spared)
-	return a.rewind(ctx, order, changes, len(left), 0)
+	return a.rewind(ctx, order, changes, left, 0)
 }
 
-func (a *Admin) rewind(ctx context.Context, order *wire.Order, changes rewind.Plan, left int, givenNs int64) (report rewind.Report, err error) {
+// rewind notes in the order each file that it leaves, by plan or by a setback.
+func (a *Admin) rewind(ctx context.Context, order *wire.Order, changes, left rewind.Plan, givenNs int64) (report rewind.Report, err error) {
+	spared := slices.Clone(order.Spared)
+	for _, step := range left {
+		if step.Spared != 0 {
+			spared = append(spared, step.Spared)
+		}
+	}
 	err = a.ordered(ctx, order, func() (_ string, err error) {
-		report, err = changes.Apply(func(ops []*wire.Op) ([]*wire.Outcome, error) { return a.recommit(ctx, order.Folder.Id, ops, givenNs) }, nil)
-		return fmt.Sprintf(": %d of %d changes made as planned, %d left", report.Made, report.Planned, left), err
+		report, err = changes.Apply(func(ops []*wire.Op) ([]*wire.Outcome, error) {
+			outcomes, err := a.recommit(ctx, order.Folder.Id, ops, givenNs)
+			for i, outcome := range outcomes {
+				if outcome.Result != wire.Outcome_APPLIED && outcome.Result != wire.Outcome_MERGED {
+					spared = append(spared, ops[i].File)
+				}
+			}
+			return outcomes, err
+		}, nil)
+		slices.Sort(spared)
+		order.Spared = slices.Compact(spared)
+		return fmt.Sprintf(": %d of %d changes made as planned, %d left", report.Made, report.Planned, len(left)), err
 	})
 	return report, err
 }

@@ -12,7 +12,6 @@ import (
 	"github.com/dustin/go-humanize"
 
 	"vouch/internal/collect"
-	"vouch/internal/decisions"
 	"vouch/internal/rpc"
 	"vouch/internal/usage"
 	"vouch/internal/wire"
@@ -74,13 +73,13 @@ func (a *Admin) DropHistory(ctx context.Context, folder *wire.Folder, through ui
 	return a.dropHistory(ctx, &wire.Order{Folder: folder, Action: action, Through: through, DropHistory: true, Empty: empty}, nil)
 }
 
-// dropHistory takes the order as it was first given, if it is being repeated. It then drops nothing that devices have replaced since.
-func (a *Admin) dropHistory(ctx context.Context, order *wire.Order, first *decisions.Order) (done Dropped, err error) {
+// dropHistory takes a nil repetition the first time.
+func (a *Admin) dropHistory(ctx context.Context, order *wire.Order, again *repetition) (done Dropped, err error) {
 	folder, through := order.Folder, order.Through
 	var givenNs int64
 	var undoing *wire.Undoing
-	if first != nil {
-		givenNs, undoing = first.TimeNs, first.Undoing()
+	if again != nil {
+		givenNs, undoing = again.first.TimeNs, again.first.Undoing()
 	}
 	err = a.ordered(ctx, order, func() (string, error) {
 		// Counting first also fails before any deletion, if the shard cannot yet drop history.
@@ -93,10 +92,8 @@ func (a *Admin) dropHistory(ctx context.Context, order *wire.Order, first *decis
 			}
 		}
 		switch {
-		case first != nil && !first.MayDrop(through):
-			through = 0
-		case first != nil:
-			through, err = a.reach(ctx, folder.Id, through, undoing)
+		case again != nil:
+			through, err = again.dropReach(ctx, through)
 		case order.Empty:
 			through, err = a.Head(ctx, folder)
 		}

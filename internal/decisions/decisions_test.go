@@ -109,3 +109,36 @@ func TestWhichOrdersAHistoryLacks(t *testing.T) {
 		})
 	}
 }
+
+func TestHowFarARepeatedDropGoesPastItsReach(t *testing.T) {
+	saved := func(file uint64, text string) *wire.Revision {
+		return &wire.Revision{File: file, Content: &wire.Content{Hashes: wire.JoinHashes([]wire.Hash{wire.Sum([]byte(text))})}}
+	}
+	emptied := func(file uint64) *wire.Revision {
+		return &wire.Revision{File: file, Deleted: true, Device: "ops" + wire.AdministratorSuffix, SavedNs: 1}
+	}
+	// The order reaches files 1 and 2, at positions 1 and 2.
+	for name, c := range map[string]struct {
+		later         []*wire.Revision
+		stored, whole bool
+		through       uint64
+	}{
+		"the emptied files can be read":   {[]*wire.Revision{emptied(1), emptied(2)}, true, false, 2},
+		"their blocks are gone":           {[]*wire.Revision{emptied(1), emptied(2)}, false, true, 4},
+		"and a new file came first":       {[]*wire.Revision{saved(3, "c"), emptied(1), emptied(2)}, false, true, 5},
+		"or a save over one of them":      {[]*wire.Revision{saved(1, "c"), emptied(2)}, false, true, 4},
+		"later work has a history":        {[]*wire.Revision{saved(3, "c"), saved(3, "d"), emptied(1)}, false, false, 2},
+		"a current file has their blocks": {[]*wire.Revision{saved(3, "a"), emptied(1)}, true, true, 4},
+		"a member replaced one since":     {[]*wire.Revision{saved(1, "c")}, true, true, 2},
+		"a member moved one since":        {[]*wire.Revision{saved(1, "a")}, true, true, 2},
+	} {
+		beyond := decisions.Beyond{Through: 2}
+		for i, r := range append([]*wire.Revision{saved(1, "a"), saved(2, "b")}, c.later...) {
+			r.Seq = uint64(i + 1)
+			beyond.Add(r)
+		}
+		through, whole := beyond.Reach(nil, func([]wire.Hash) bool { return c.stored })
+		require.Equal(t, c.through, through, name)
+		require.Equal(t, c.whole, whole, name)
+	}
+}

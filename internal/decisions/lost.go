@@ -70,6 +70,11 @@ func (o *Order) Undoing() *wire.Undoing {
 	if o.Rewind == nil && !o.Empty {
 		return nil
 	}
+	return o.Seen()
+}
+
+// Seen describes the history that it was given in.
+func (o *Order) Seen() *wire.Undoing {
 	return &wire.Undoing{Folder: o.Folder.Id, Through: o.Through, End: o.End, Forks: o.Forks, Spared: o.Spared, ToTimeNs: o.Rewind.GetToTimeNs(), Device: o.Rewind.GetDevice()}
 }
 

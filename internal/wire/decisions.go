@@ -15,8 +15,10 @@ const WasUndone = "an administrator had undone it before the servers went back"
 // Within reports whether a revision is one that an order with this reach concerns. Those that an earlier order made
 // as it was repeated count too. They are an administrator's only ones with an earlier time of save.
 // So does what was sent again in ignorance of first, which is nil unless the order is being repeated.
+// A rollback uses positions again and leaves no trace of where, so nothing counts by its position if it came after first.
 func (r *Revision) Within(through uint64, first *Undoing) bool {
-	return r.Seq <= through || r.ByAdministrator() && r.SavedNs != 0 || r.Lost.Missed(first)
+	endNs := first.GetEnd().GetTimeNs()
+	return r.Seq <= through && (endNs == 0 || r.TimeNs <= endNs) || r.ByAdministrator() && r.SavedNs != 0 || r.Lost.Missed(first)
 }
 
 // Missed reports whether an order saw some work whose author has not heard of it. Either may be nil.

@@ -4,6 +4,7 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -52,4 +53,106 @@ func TestAnEmptyingThatIsRepeatedLateTakesWhatWasSentAgainMeanwhile(t *testing.T
 	ana.Wait()
 	require.NoFileExists(t, ana.Path("junk"))
 	require.Equal(t, "work", ana.Read("new"))
+}
+
+func storedBlocks(bed *testbed.Bed) int {
+	var report struct{ Blocks int }
+	bed.RunAdmin("fsck", "--json").JSON(&report)
+	return report.Blocks
+}
+
+func TestARepeatedEmptyingAndTheDropAfterItKeepWhatMayHaveBeenCopiedOut(t *testing.T) {
+	t.Parallel()
+	bed, archive := testbed.Start(t, 1), t.TempDir()
+	ana := bed.Device(1)
+	for _, text := range []string{"draft", "final"} {
+		ana.Write("render", text)
+		ana.Wait()
+	}
+	take(bed, archive)
+	bed.Shutdown(ana.Name)
+	bed.RunAdmin("folder", "empty", "shared", "--yes").OK()
+	bed.RunAdmin("folder", "drop-history", "shared", "--yes").OK()
+
+	beginRestore(t, bed, archive)
+	load := bed.RunAdmin("restore", "load", archive)
+	load.OK()
+	require.Contains(t, load.Stderr, "history is kept")
+	require.Equal(t, 1, storedBlocks(bed), "the draft goes, and the final one stays")
+	openRestored(t, bed, ana)
+	require.NoFileExists(t, ana.Path("render"))
+	ana.Run("restore", ana.Path("render")).OK()
+	require.Equal(t, "final", ana.Read("render"))
+}
+
+func TestAnEmptyingRepeatedAfterARollbackAndADropLeavesNewWork(t *testing.T) {
+	t.Parallel()
+	bed := testbed.Start(t, 1)
+	ana := bed.Device(1)
+	ana.Write("junk", "content")
+	ana.Wait()
+	rollBack := snapshotServers(t, bed, false)
+	for _, text := range []string{"1", "2", "3", "4", "5"} {
+		ana.Write("scratch", text)
+		ana.Wait()
+	}
+	bed.RunAdmin("folder", "empty", "shared", "--yes").OK()
+	ana.Wait()
+	rollBack()
+	ana.Wait()
+	ana.Write("new", "work")
+	ana.Wait()
+	bed.RunAdmin("folder", "drop-history", "shared", "--yes").OK()
+	bed.RunAdmin("decisions", "repeat").OK()
+	ana.Wait()
+	require.NoFileExists(t, ana.Path("junk"))
+	require.Equal(t, "work", ana.Read("new"))
+}
+
+func TestARepeatedDropKeepsWhatARepeatedRewindCouldNotBringBack(t *testing.T) {
+	t.Parallel()
+	bed := testbed.Start(t, 1)
+	ana := bed.Device(1)
+	ana.Write("film", "good")
+	ana.Wait()
+	before := time.Now()
+	ana.Write("film", "spoilt")
+	ana.Wait()
+	rollBack := snapshotServers(t, bed, false)
+	bed.Shutdown(ana.Name)
+	rewindAsAdministrator(t, bed, before)
+	bed.RunAdmin("folder", "drop-history", "shared", "--yes").OK()
+	rollBack()
+	comeBack(t, bed, ana)
+	ana.Wait()
+	ana.Run("lock", ana.Path("film")).OK()
+	said := bed.RunAdmin("decisions", "repeat").Stderr
+	require.Len(t, ana.History("film"), 2)
+	require.Contains(t, said, `"film" is left`)
+	require.Contains(t, said, "history is kept")
+}
+
+func TestARepeatedPurgeLeavesAFileThatWasSavedSinceAndNamesIt(t *testing.T) {
+	t.Parallel()
+	bed := testbed.Start(t, 1)
+	ana := bed.Device(1)
+	ana.Write("report", "secret 1")
+	ana.Write("key", "secret 2")
+	ana.Wait()
+	rollBack := snapshotServers(t, bed, false)
+	bed.RunAdmin("purge", "shared/report", "--yes").OK()
+	bed.RunAdmin("purge", "shared/key", "--yes").OK()
+	ana.Wait()
+	rollBack()
+	ana.Wait()
+	require.Equal(t, "secret 1", ana.Read("report"))
+	ana.Write("report", "new work")
+	require.NoError(t, os.Rename(ana.Path("key"), ana.Path("moved")))
+	ana.Wait()
+	bed.RunAdmin("decisions", "repeat").Fails(1, `"report" is not purged`)
+	ana.Wait()
+	require.Equal(t, "new work", ana.Read("report"))
+	require.NoFileExists(t, ana.Path("moved"))
+	bed.RunAdmin("purge", "shared/report", "--yes").OK()
+	bed.RunAdmin("decisions", "repeat").OK()
 }

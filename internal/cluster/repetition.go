@@ -1,0 +1,134 @@
+package cluster
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"vouch/internal/decisions"
+	"vouch/internal/rpc"
+	"vouch/internal/wire"
+)
+
+// Why a repeated order keeps history.
+const (
+	keptRecalled = "Its history is kept. Before that order, a member had brought back old content or moved files to another folder, " +
+		"and the servers have lost that. Run 'vouch admin folder drop-history' once those files are back."
+	keptUnsettled = "Its history is kept, since an earlier order was not repeated in full, and what that brought back may be nowhere else. " +
+		"Run 'vouch admin folder drop-history' once the files are as they should be."
+	keptCurrent = "The latest history is kept, since it may be all that is left of copies that members made before that order. " +
+		"Run 'vouch admin folder drop-history' once they have connected, and miss nothing."
+)
+
+// repetition carries out one order again, within the reach that it has in the folder's present history.
+type repetition struct {
+	*Admin
+	first     *decisions.Order
+	earlier   []*decisions.Order
+	unsettled map[uint64]bool
+	tell      func(string)
+}
+
+// run does nothing unless the folder lacks the order.
+func (r *repetition) run(ctx context.Context, isLogged func(*wire.Decision) bool) error {
+	history, err := r.history(ctx, r.first.Folder.Id)
+	if err != nil {
+		return err
+	}
+	lacks, through, err := history.Lacks(r.first, isLogged)
+	if !lacks {
+		return err
+	}
+	r.tell("Repeating " + r.first.About())
+	order := r.first.CloneVT()
+	switch order.Through = through; {
+	case len(order.Purges) > 0:
+		return r.purgeAgain(ctx, order, history)
+	case order.Rewind != nil:
+		return r.rewindAgain(ctx, order)
+	case !order.DropHistory:
+		return errors.New("only a later release can repeat it")
+	case order.Empty:
+		if err := r.Meta.Undoing(ctx, r.first.Undoing()); err != nil {
+			return err
+		}
+	}
+	_, err = r.dropHistory(ctx, order, r)
+	return err
+}
+
+// rewindAgain leaves no trace if the rewind cannot be planned.
+func (r *repetition) rewindAgain(ctx context.Context, order *wire.Order) error {
+	order.Rewind.Through, order.Rewind.Spared, order.Rewind.Repeats = order.Through, order.Spared, r.first.Undoing()
+	if _, err := r.PlanRewind(ctx, order.Rewind); rpc.CodeOf(err) == rpc.NotFound {
+		return fmt.Errorf("%w. Leave it out with --except", err)
+	} else if err != nil {
+		return err
+	} else if err := r.Meta.Undoing(ctx, order.Rewind.Repeats); err != nil {
+		return err
+	}
+	plan, err := r.PlanRewind(ctx, order.Rewind) // Only a plan from after the folder was told has all that authors have sent again.
+	if err != nil {
+		return err
+	}
+	report, err := r.rewind(ctx, order, plan.Changes(), plan.Left(), r.first.TimeNs)
+	for _, step := range plan.Left() {
+		r.tell(fmt.Sprintf("%q is left: %s", step.Path, step.Left))
+	}
+	for _, setback := range report.Setbacks {
+		r.tell(fmt.Sprintf("%q %s", setback.Path, setback.Why))
+	}
+	if len(order.Spared) > len(r.first.Spared) {
+		r.unsettled[order.Folder.Id] = true
+	}
+	return err
+}
+
+// purgeAgain leaves a file that has later work, since a purge takes a file whole. The order then stays lacking.
+func (r *repetition) purgeAgain(ctx context.Context, order *wire.Order, history decisions.History) error {
+	shared, err := history.Shares(r.first.Order)
+	if err != nil {
+		return err
+	}
+	return r.purge(ctx, order, func(file uint64) error {
+		var chain []*wire.Revision
+		var path []byte
+		err := r.eachRevision(ctx, &wire.HistoryRequest{Folder: order.Folder.Id, File: file}, func(revision *wire.Revision, at []byte) {
+			chain, path = append(chain, revision), at
+		})
+		if r.first.HasLaterWork(chain, shared) {
+			return fmt.Errorf("%q is not purged, since it has been saved again, and its history has what was purged. Copy out what should stay, and purge it anew", path)
+		} else if rpc.CodeOf(err) == rpc.NotFound {
+			return nil
+		}
+		return err
+	}, func() string { return "" })
+}
+
+// dropReach returns the position through which history may be dropped again, and tells of what it keeps.
+func (r *repetition) dropReach(ctx context.Context, through uint64) (uint64, error) {
+	folder := r.first.Folder.Id
+	if !r.first.MayDrop(through) {
+		r.tell(keptRecalled)
+		return 0, nil
+	} else if r.unsettled[folder] || slices.ContainsFunc(r.earlier, func(o *decisions.Order) bool { return o.Unsettles(r.first) }) {
+		r.tell(keptUnsettled)
+		return 0, nil
+	}
+	beyond := decisions.Beyond{Through: through}
+	if err := r.eachRevision(ctx, &wire.HistoryRequest{Folder: folder}, func(revision *wire.Revision, _ []byte) { beyond.Add(revision) }); err != nil {
+		return 0, err
+	}
+	through, whole := beyond.Reach(r.first.Seen(), func(hashes []wire.Hash) bool {
+		missing, err := r.Blocks.Present(ctx, folder, 0, hashes)
+		if err == nil && len(missing) == len(hashes) { // Only this hears every server.
+			missing, err = r.Blocks.Secure(ctx, folder, 0, hashes)
+		}
+		return err != nil || len(missing) < len(hashes)
+	})
+	if !whole {
+		r.tell(keptCurrent)
+	}
+	return through, nil
+}
