@@ -138,7 +138,7 @@ func (a *Admin) Invite(ctx context.Context, change *wire.Change, user string, na
 		keys[i] = identity.NewKey()
 		change.AddDevices = append(change.AddDevices, &wire.Device{Name: name, User: user, TokenKey: identity.PublicKey(keys[i])})
 	}
-	if change.Keep != wire.Change_ALL { // First, since a name that is no longer revoked could not be told from any other.
+	if change.Keep != wire.Change_ALL && change.Keep != wire.Change_RETURNING { // First, since a name that is no longer revoked could not be told from any other.
 		if err := a.forgetRevoked(ctx, names); err != nil {
 			return nil, fmt.Errorf("no device was added, since the stops and locks of a name that is used again cannot be erased: %w", err)
 		}

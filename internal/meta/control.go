@@ -193,6 +193,8 @@ func (s *Server) controlFormat() uint32 {
 // checkFormat refuses a change that the command's format would apply wrongly.
 func (s *Server) checkFormat(ctx context.Context, command *wire.ControlCommand) error {
 	switch {
+	case command.Format < formats.Returns && command.Change.GetKeep() == wire.Change_RETURNING:
+		return rpc.Errorf(rpc.Invalid, "no device can log in again until every metadata server is upgraded and running")
 	case command.Format >= formats.Inheritance:
 		return nil
 	case command.MassChanges != nil, command.Sightings != nil, len(command.Change.GetClearDevices())+len(command.Change.GetFreezeDevices())+len(command.Change.GetThawDevices()) > 0:

@@ -8,6 +8,7 @@ import (
 	"net"
 	"net/http"
 	"net/url"
+	"slices"
 
 	"github.com/coreos/go-oidc/v3/oidc"
 	"golang.org/x/oauth2"
@@ -47,6 +48,14 @@ func Discover(ctx context.Context, issuer string) (*oidc.Provider, error) {
 	return found, cmp.Or(err, CheckURL(keys.URL), CheckURL(found.Endpoint().AuthURL), CheckURL(found.Endpoint().TokenURL), CheckURL(cmp.Or(found.UserInfoEndpoint(), issuer)))
 }
 
+// IsPairwise reports a provider that gives each client other subjects for the same people.
+func IsPairwise(found *oidc.Provider) bool {
+	var subjects struct {
+		Types []string `json:"subject_types_supported"`
+	}
+	return found.Claims(&subjects) == nil && slices.Equal(subjects.Types, []string{"pairwise"})
+}
+
 // provider is one that is set up and has answered.
 type provider struct {
 	*wire.Provider
@@ -61,47 +70,33 @@ func (p provider) client(callback string) *oauth2.Config {
 }
 
 // identify checks an ID token against the sign-in that asked for it, and returns whom it names.
-func (p provider) identify(ctx context.Context, tokens *oauth2.Token, nonce string) (name string, _ *wire.Account, _ error) {
+func (p provider) identify(ctx context.Context, tokens *oauth2.Token, nonce string) (person, error) {
 	raw, _ := tokens.Extra("id_token").(string)
 	token, err := p.found.Verifier(&oidc.Config{ClientID: p.ClientId}).Verify(ctx, raw)
 	if err != nil {
-		return "", nil, err
+		return person{}, err
 	}
 	var claims map[string]any
 	switch err := token.Claims(&claims); {
 	case err != nil:
-		return "", nil, err
+		return person{}, err
 	case token.Nonce != nonce:
-		return "", nil, errors.New("the token is a replay: it was made for another sign-in")
+		return person{}, errors.New("the token is a replay: it was made for another sign-in")
 	case (len(token.Audience) > 1 || claims["azp"] != nil) && claims["azp"] != p.ClientId:
-		return "", nil, errors.New("the token has another party among its audience, and was not made for this one")
+		return person{}, errors.New("the token has another party among its audience, and was not made for this one")
 	}
 	claim := cmp.Or(p.UserClaim, DefaultClaim)
 	if claims[claim] == nil && p.found.UserInfoEndpoint() != "" { // By the standard, an ID token need not have it.
 		info, err := p.found.UserInfo(ctx, oauth2.StaticTokenSource(tokens))
 		if err != nil {
-			return "", nil, err
+			return person{}, err
 		} else if info.Subject != token.Subject {
-			return "", nil, errors.New("the provider described another subject than the token's")
+			return person{}, errors.New("the provider described another subject than the token's")
 		} else if err := info.Claims(&claims); err != nil {
-			return "", nil, err
+			return person{}, err
 		}
 	}
-	name, err = nameIn(claims, p.UserClaim)
-	return name, &wire.Account{Issuer: p.Issuer, ClientId: p.ClientId, Subject: token.Subject}, err
-}
-
-// nameIn takes an e-mail address only if the provider vouches for it, since many let people type their own.
-func nameIn(claims map[string]any, chosen string) (string, error) {
-	claim := cmp.Or(chosen, DefaultClaim)
-	if chosen == "" && claims[claim] == nil && claims["email"] != nil {
-		claim = "email"
-	}
-	name, _ := claims[claim].(string)
-	if name == "" {
-		return "", fmt.Errorf("the provider sent no %s: name the claim that has the user's name with `vouch admin signin set --user-claim`", claim)
-	} else if claim == "email" && fmt.Sprint(claims["email_verified"]) != "true" {
-		return "", fmt.Errorf("the provider has not verified the address %q", name)
-	}
-	return name, nil
+	who, err := personIn(claims, p.UserClaim)
+	who.account = &wire.Account{Issuer: p.Issuer, ClientId: p.ClientId, Subject: token.Subject}
+	return who, err
 }

@@ -5,6 +5,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"vouch/internal/wire"
 )
 
 func TestWhichClaimNamesTheUser(t *testing.T) {
@@ -19,9 +21,29 @@ func TestWhichClaimNamesTheUser(t *testing.T) {
 	} {
 		var claims map[string]any
 		require.NoError(t, json.Unmarshal([]byte(c.claims), &claims))
-		name, err := nameIn(claims, c.chosen)
-		require.Equal(t, c.want, name, c)
+		p, err := personIn(claims, c.chosen)
+		require.Equal(t, c.want, p.name, c)
 		require.Equal(t, c.want == "", err != nil, c)
+	}
+}
+
+func TestWhichNewAccountMayBeAUser(t *testing.T) {
+	listed := &wire.Party{Name: "kim", ExternalId: "id", Profile: []byte(`{"emails": [{"value": "Kim@b"}]}`)}
+	for _, c := range []struct {
+		user             *wire.Party
+		subject, address string
+		want             bool
+	}{
+		{listed, "id", "", true},
+		{listed, "other", "kim@b", true},
+		{listed, "other", "", false},
+		{listed, "other", "eve@b", false},
+		{listed, "other", "\u212aim@b", false},
+		{&wire.Party{Name: "kim", ExternalId: "id"}, "other", "kim", false},
+		{&wire.Party{Name: "kim@b"}, "any", "kim@b", true},
+		{&wire.Party{Name: "kim@b"}, "any", "", false},
+	} {
+		require.Equal(t, c.want, person{account: &wire.Account{Subject: c.subject}, address: c.address}.mayBe(c.user), c)
 	}
 }
 

@@ -3,6 +3,7 @@
 package signin
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -172,35 +173,41 @@ func (g *Gate) finish(r *http.Request, settings *wire.SignIn, a attempt) (*wire.
 	} else if err != nil {
 		return nil, g.RefuseStranger(r, a.Purpose, fmt.Errorf("the provider gave no token: %w", err))
 	}
-	name, account, err := p.identify(ctx, tokens, a.Nonce)
+	who, err := p.identify(ctx, tokens, a.Nonce)
 	if err != nil {
 		return nil, g.refuse(r, g.people, a.Purpose, err)
 	}
-	user, err := g.userFor(ctx, settings, name, account)
+	user, err := g.userFor(ctx, settings, who)
 	if err != nil {
 		return nil, g.judge(r, a.Purpose, err)
 	}
-	if err := g.Enter(r, a.Purpose, &wire.Entrance{Proof: a.Nonce, ExpiryNs: a.Expiry.UnixNano(), User: user, Account: account, Purpose: a.Purpose}); err != nil {
+	if err := g.Enter(r, a.Purpose, &wire.Entrance{Proof: a.Nonce, ExpiryNs: a.Expiry.UnixNano(), User: user, Account: who.account, Purpose: a.Purpose}); err != nil {
 		return nil, err
 	}
 	visitor, err := g.admin.Meta.Visitor(ctx, user)
-	if err == nil && visitor.Account.GetSubject() != account.Subject {
-		return nil, g.refuse(r, g.people, a.Purpose, fmt.Errorf("the user %q has just been disabled", name))
+	if err == nil && visitor.Account.GetSubject() != who.account.Subject {
+		return nil, g.refuse(r, g.people, a.Purpose, fmt.Errorf("the user %q has just been disabled", who.name))
 	}
 	return visitor, err
 }
 
 // userFor goes by the name only for an account that is new, since names change and pass to others.
-func (g *Gate) userFor(ctx context.Context, settings *wire.SignIn, name string, account *wire.Account) (*wire.Party, error) {
-	known, err := g.admin.Meta.UserOf(ctx, account)
+func (g *Gate) userFor(ctx context.Context, settings *wire.SignIn, who person) (*wire.Party, error) {
+	known, err := g.admin.Meta.UserOf(ctx, who.account)
 	if rpc.CodeOf(err) != rpc.NotFound {
 		return &wire.Party{Id: known.GetId()}, err
 	}
-	user := wire.UserNamed(name)
-	if _, err = g.admin.Meta.Visitor(ctx, user); rpc.CodeOf(err) == rpc.NotFound && len(settings.ScimTokenSum) == 0 { // With SCIM it may be a leaver.
-		err = g.admin.Meta.ChangeAccess(ctx, &wire.AccessStep{Verb: wire.AccessStep_ENSURE, Party: user})
+	named, err := g.admin.Meta.Visitor(ctx, wire.UserNamed(who.name))
+	switch user := cmp.Or(named.GetUser(), wire.UserNamed(who.name)); {
+	case err != nil && (rpc.CodeOf(err) != rpc.NotFound || len(settings.ScimTokenSum) > 0): // With SCIM it may be a leaver.
+		return nil, err
+	case settings.Provider.UserClaim == "" && !who.mayBe(user): // An administrator vouches for a claim by choosing it.
+		return nil, rpc.Errorf(rpc.Invalid, "nothing but its name says that the account is %q: it needs that user's verified address or externalId, or a --user-claim that people cannot edit", who.name)
+	case err != nil:
+		return user, g.admin.Meta.ChangeAccess(ctx, &wire.AccessStep{Verb: wire.AccessStep_ENSURE, Party: user})
+	default:
+		return &wire.Party{Id: user.Id}, nil
 	}
-	return user, err
 }
 
 // Enter uses up a proof, and audits a refusal.

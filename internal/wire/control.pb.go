@@ -122,9 +122,10 @@ func (Server_State) EnumDescriptor() ([]byte, []int) {
 type Change_Keep int32
 
 const (
-	Change_NOBODY  Change_Keep = 0
-	Change_INVITED Change_Keep = 1 // Those that only await a token.
-	Change_ALL     Change_Keep = 2 // Each is the same device as before, and need not have been revoked.
+	Change_NOBODY    Change_Keep = 0
+	Change_INVITED   Change_Keep = 1 // Those that only await a token.
+	Change_ALL       Change_Keep = 2 // Each is the same device as before, and need not have been revoked.
+	Change_RETURNING Change_Keep = 3 // As ALL, but one that was revoked loses what was granted to it.
 )
 
 // Enum value maps for Change_Keep.
@@ -133,11 +134,13 @@ var (
 		0: "NOBODY",
 		1: "INVITED",
 		2: "ALL",
+		3: "RETURNING",
 	}
 	Change_Keep_value = map[string]int32{
-		"NOBODY":  0,
-		"INVITED": 1,
-		"ALL":     2,
+		"NOBODY":    0,
+		"INVITED":   1,
+		"ALL":       2,
+		"RETURNING": 3,
 	}
 )
 
@@ -629,6 +632,7 @@ type Device struct {
 	User          string                 `protobuf:"bytes,160,opt,name=user,proto3" json:"user,omitempty"`                            // Whose it is, if anyone's. Only the id is stored.
 	UserId        uint64                 `protobuf:"fixed64,161,opt,name=user_id,json=userId,proto3" json:"user_id,omitempty"`        // The control group fills this in.
 	FarmToken     string                 `protobuf:"bytes,162,opt,name=farm_token,json=farmToken,proto3" json:"farm_token,omitempty"` // The one that enrolled it. The control group fills this in.
+	FormerKey     []byte                 `protobuf:"bytes,163,opt,name=former_key,json=formerKey,proto3" json:"former_key,omitempty"` // Of a returning one that has yet to use its token. The control group fills this in.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -717,6 +721,13 @@ func (x *Device) GetFarmToken() string {
 		return x.FarmToken
 	}
 	return ""
+}
+
+func (x *Device) GetFormerKey() []byte {
+	if x != nil {
+		return x.FormerKey
+	}
+	return nil
 }
 
 type Membership struct {
@@ -3729,7 +3740,7 @@ const file_control_proto_rawDesc = "" +
 	"\n" +
 	"recoveries\x18[ \x03(\x04R\n" +
 	"recoveries\x12\x1a\n" +
-	"\buntil_ns\x18\xa0\x01 \x01(\x03R\auntilNs\"\xdc\x01\n" +
+	"\buntil_ns\x18\xa0\x01 \x01(\x03R\auntilNs\"\xfc\x01\n" +
 	"\x06Device\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
 	"\n" +
@@ -3740,7 +3751,9 @@ const file_control_proto_rawDesc = "" +
 	"\x04user\x18\xa0\x01 \x01(\tR\x04user\x12\x18\n" +
 	"\auser_id\x18\xa1\x01 \x01(\x06R\x06userId\x12\x1e\n" +
 	"\n" +
-	"farm_token\x18\xa2\x01 \x01(\tR\tfarmToken\"\x8b\x01\n" +
+	"farm_token\x18\xa2\x01 \x01(\tR\tfarmToken\x12\x1e\n" +
+	"\n" +
+	"former_key\x18\xa3\x01 \x01(\fR\tformerKey\"\x8b\x01\n" +
 	"\n" +
 	"Membership\x12\x16\n" +
 	"\x06folder\x18\x01 \x01(\tR\x06folder\x12\x16\n" +
@@ -3748,7 +3761,7 @@ const file_control_proto_rawDesc = "" +
 	"\n" +
 	"permission\x18\x03 \x01(\x0e2\x11.vouch.PermissionR\n" +
 	"permission\x12\x1a\n" +
-	"\buntil_ns\x18\xa0\x01 \x01(\x03R\auntilNs\"\xe3\x03\n" +
+	"\buntil_ns\x18\xa0\x01 \x01(\x03R\auntilNs\"\xf2\x03\n" +
 	"\x06Change\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12.\n" +
 	"\vput_servers\x18\x02 \x03(\v2\r.vouch.ServerR\n" +
@@ -3762,12 +3775,13 @@ const file_control_proto_rawDesc = "" +
 	"\x04keep\x18\b \x01(\x0e2\x12.vouch.Change.KeepR\x04keep\x12#\n" +
 	"\rclear_devices\x18\t \x03(\tR\fclearDevices\x12%\n" +
 	"\x0efreeze_devices\x18P \x03(\tR\rfreezeDevices\x12!\n" +
-	"\fthaw_devices\x18Q \x03(\tR\vthawDevices\"(\n" +
+	"\fthaw_devices\x18Q \x03(\tR\vthawDevices\"7\n" +
 	"\x04Keep\x12\n" +
 	"\n" +
 	"\x06NOBODY\x10\x00\x12\v\n" +
 	"\aINVITED\x10\x01\x12\a\n" +
-	"\x03ALL\x10\x02\"6\n" +
+	"\x03ALL\x10\x02\x12\r\n" +
+	"\tRETURNING\x10\x03\"6\n" +
 	"\vChangeReply\x12'\n" +
 	"\afolders\x18\x01 \x03(\v2\r.vouch.FolderR\afolders\"?\n" +
 	"\rAccessRequest\x12\x16\n" +

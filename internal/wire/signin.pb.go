@@ -151,6 +151,7 @@ type Provider struct {
 	// The groups whose people may use the console, and may only look at it.
 	Administrators uint64 `protobuf:"fixed64,5,opt,name=administrators,proto3" json:"administrators,omitempty"`
 	Viewers        uint64 `protobuf:"fixed64,6,opt,name=viewers,proto3" json:"viewers,omitempty"`
+	Pairwise       bool   `protobuf:"varint,7,opt,name=pairwise,proto3" json:"pairwise,omitempty"` // Its subjects differ for each client.
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -225,6 +226,13 @@ func (x *Provider) GetViewers() uint64 {
 		return x.Viewers
 	}
 	return 0
+}
+
+func (x *Provider) GetPairwise() bool {
+	if x != nil {
+		return x.Pairwise
+	}
+	return false
 }
 
 // Account ties a user to whoever first signed in under that name. Disabling the user ends it.
@@ -642,7 +650,7 @@ const file_signin_proto_rawDesc = "" +
 	"\bseal_key\x18\x02 \x01(\fR\asealKey\x12$\n" +
 	"\x0escim_token_sum\x18\x03 \x01(\fR\fscimTokenSum\x12\x1d\n" +
 	"\n" +
-	"decided_ns\x18\x04 \x01(\x03R\tdecidedNs\"\xc5\x01\n" +
+	"decided_ns\x18\x04 \x01(\x03R\tdecidedNs\"\xe1\x01\n" +
 	"\bProvider\x12\x16\n" +
 	"\x06issuer\x18\x01 \x01(\tR\x06issuer\x12\x1b\n" +
 	"\tclient_id\x18\x02 \x01(\tR\bclientId\x12#\n" +
@@ -650,7 +658,8 @@ const file_signin_proto_rawDesc = "" +
 	"\n" +
 	"user_claim\x18\x04 \x01(\tR\tuserClaim\x12&\n" +
 	"\x0eadministrators\x18\x05 \x01(\x06R\x0eadministrators\x12\x18\n" +
-	"\aviewers\x18\x06 \x01(\x06R\aviewers\"s\n" +
+	"\aviewers\x18\x06 \x01(\x06R\aviewers\x12\x1a\n" +
+	"\bpairwise\x18\a \x01(\bR\bpairwise\"s\n" +
 	"\aAccount\x12\x16\n" +
 	"\x06issuer\x18\x01 \x01(\tR\x06issuer\x12\x1b\n" +
 	"\tclient_id\x18\x02 \x01(\tR\bclientId\x12\x18\n" +

@@ -60,6 +60,7 @@ func (m *Provider) CloneVT() *Provider {
 	r.UserClaim = m.UserClaim
 	r.Administrators = m.Administrators
 	r.Viewers = m.Viewers
+	r.Pairwise = m.Pairwise
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -250,6 +251,9 @@ func (this *Provider) EqualVT(that *Provider) bool {
 		return false
 	}
 	if this.Viewers != that.Viewers {
+		return false
+	}
+	if this.Pairwise != that.Pairwise {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -532,6 +536,16 @@ func (m *Provider) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Pairwise {
+		i--
+		if m.Pairwise {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x38
 	}
 	if m.Viewers != 0 {
 		i -= 8
@@ -1002,6 +1016,9 @@ func (m *Provider) SizeVT() (n int) {
 	}
 	if m.Viewers != 0 {
 		n += 9
+	}
+	if m.Pairwise {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1505,6 +1522,26 @@ func (m *Provider) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Viewers = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Pairwise", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Pairwise = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2875,6 +2912,26 @@ func (m *Provider) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Viewers = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Pairwise", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Pairwise = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

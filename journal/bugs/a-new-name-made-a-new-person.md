@@ -7,6 +7,6 @@ If the name was that of a user who had never signed in, they got that user's fol
 
 **Fix.** The control group indexes accounts, and a name counts only for one that it does not know. A disabled user keeps theirs until they are enabled or deleted.
 
-**Left.** An account's first sign-in still trusts the name.
+An account's first sign-in still trusted the name, which is [a bug of its own](a-namesake-took-a-users-folders.md).
 
 **Test.** `TestAnAccountIsOneUsersWhateverItsName` (`test/e2e`).

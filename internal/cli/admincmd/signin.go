@@ -35,7 +35,7 @@ func setProviderCommand() *cobra.Command {
 	provider, flags := &wire.Provider{}, cmd.Flags()
 	flags.StringVar(&provider.Issuer, "issuer", "", "the provider's `URL`, exactly as its tokens have it")
 	flags.StringVar(&provider.ClientId, "client-id", "", "the `id` that it gave to Vouch")
-	flags.StringVar(&provider.UserClaim, "user-claim", "", "the `claim` that has a user's name (default: "+signin.DefaultClaim+", or else a verified email)")
+	flags.StringVar(&provider.UserClaim, "user-claim", "", "the `claim` that has a user's name, which people must be unable to edit (default: "+signin.DefaultClaim+", or else a verified email)")
 	secretFile := flags.String("client-secret-file", "", "a `file` with the client's secret, or - for standard input")
 	administrators := flags.String("administrators", "", "the `group` whose people may use the console")
 	viewers := flags.String("viewers", "", "the `group` whose people may only look at it")
@@ -56,9 +56,11 @@ func setProviderCommand() *cobra.Command {
 			}
 			*id = found.Party.Id
 		}
-		if _, err := signin.Discover(ctx, provider.Issuer); err != nil {
+		found, err := signin.Discover(ctx, provider.Issuer)
+		if err != nil {
 			return err
 		}
+		provider.Pairwise = signin.IsPairwise(found)
 		settings := &wire.SignIn{Provider: provider, SealKey: make([]byte, signin.KeySize)}
 		rand.Read(settings.SealKey)
 		return admin.ChangeSignIn(ctx, &wire.SignInChange{SetProvider: settings})

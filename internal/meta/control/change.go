@@ -211,10 +211,14 @@ func (e *edit) addDevice(added *wire.Device) (string, error) {
 	old := e.device(added.Name)
 	action, keep := "add device "+added.Name, e.command.Change.Keep
 	kept := old
-	same := e.command.Format >= formats.Inheritance && keep == wire.Change_ALL
+	returns := e.command.Format >= formats.Returns && keep == wire.Change_RETURNING
+	same := returns || e.command.Format >= formats.Inheritance && keep == wire.Change_ALL
 	switch {
 	case same && old == nil:
 		return "", rpc.Errorf(rpc.NotFound, "there is no device %q", added.Name)
+	case returns && old.Revoked:
+		kept = nil
+		e.later(func() { e.forgetGrants(added.Name) })
 	case same:
 		action += " again, keeping its folders"
 	case enrolled(old):
@@ -228,6 +232,9 @@ func (e *edit) addDevice(added *wire.Device) (string, error) {
 	if e.command.Format >= formats.Inheritance {
 		added = added.CloneVT()
 		added.AddedBy = e.command.Actor
+	}
+	if returns {
+		added.FormerKey = old.LastKey()
 	}
 	if e.command.Format >= formats.People {
 		whose, err := e.own(added, kept)

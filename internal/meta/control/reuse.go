@@ -15,19 +15,24 @@ func keeps(keep wire.Change_Keep, old *wire.Device) bool {
 // forget deletes all that is kept under a device's name, but for the audit log and a mass change, which is still in the folders.
 func (e *edit) forget(device string) {
 	e.decide(&wire.Restriction{Device: device, Kind: wire.Restriction_FREEZE}, false)
-	e.forgetCeilings(device)
 	e.forgetHeld(device)
+	e.forgetGrants(device)
+	e.deleteAll(deviceIncidentsKey(device), func(_, n []byte) kv.Key { return incidentKey(kv.LastNumber(n)) })
+	e.deleteAll(kv.Table(seenIncidentTag).Name(device), func(_, n []byte) kv.Key { return incidentKey(kv.LastNumber(n)) })
+	e.tx.Delete(named(healthTag, device))
+	e.tx.Delete(named(sightingTag, device))
+	e.tx.Delete(named(frozenTag, device))
+}
+
+// forgetGrants deletes what was given to a device, and leaves what was held against it.
+func (e *edit) forgetGrants(device string) {
+	e.forgetCeilings(device)
 	e.assignSite(device, "")
 	e.disown(device)
 	e.leaveFarm(device)
 	for _, grant := range grantsTo(e.tx, device) {
 		e.deleteGrant(device, grant)
 	}
-	e.deleteAll(deviceIncidentsKey(device), func(_, n []byte) kv.Key { return incidentKey(kv.LastNumber(n)) })
-	e.deleteAll(kv.Table(seenIncidentTag).Name(device), func(_, n []byte) kv.Key { return incidentKey(kv.LastNumber(n)) })
-	e.tx.Delete(named(healthTag, device))
-	e.tx.Delete(named(sightingTag, device))
-	e.tx.Delete(named(frozenTag, device))
 }
 
 // deleteAll deletes the keys that begin with prefix, and the one that goes with each.

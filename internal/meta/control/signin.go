@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"fmt"
 
+	"vouch/internal/meta/formats"
 	"vouch/internal/meta/kv"
 	"vouch/internal/rpc"
 	"vouch/internal/wire"
@@ -55,6 +56,9 @@ func (m *machine) changeSignIn(change *wire.SignInChange) error {
 	if change.Repeat == nil {
 		settings.DecidedNs = max(settings.DecidedNs+1, m.command.TimeNs)
 	}
+	if p := settings.Provider; p != nil && !p.Pairwise && m.command.Format >= formats.PublicSubjects {
+		m.carryAccounts(p)
+	}
 	kv.Save(m.tx, kv.Table(signInTag), settings)
 	m.log(&wire.Decision{SignIn: settings}) // Or a restore would bring back a token that had been replaced.
 	m.record(m.command.Actor, []string{action}, nil)
@@ -84,6 +88,29 @@ func (m *machine) dropAccount(user *wire.Party) {
 	}
 }
 
+func (m *machine) setAccount(user *wire.Party, account *wire.Account) {
+	m.dropAccount(user)
+	m.tx.Set(subjectKey(account), []byte(grantee(user)))
+	kv.Save(m.tx, accountKey(user), account)
+}
+
+// carryAccounts keeps each account its user's under a new client id.
+func (m *machine) carryAccounts(to *wire.Provider) {
+	var users []*wire.Party
+	kv.Scan(m.tx, kv.Table(accountTag), kv.Table(accountTag).End(), func(key, value []byte) bool {
+		if account := kv.Decode[wire.Account](key, value); account.Issuer == to.Issuer && account.ClientId != to.ClientId {
+			users = append(users, &wire.Party{Id: kv.LastNumber(key)})
+		}
+		return true
+	})
+	for _, user := range users {
+		account := kv.Load[wire.Account](m.tx, accountKey(user))
+		if account.ClientId = to.ClientId; kv.Get(m.tx, subjectKey(account)) == nil {
+			m.setAccount(user, account)
+		}
+	}
+}
+
 // enter takes each proof once, whichever front it comes through. The group's own clock ends proofs, so that none is forgotten while it is good.
 func (m *machine) enter(id []byte, entrance *wire.Entrance) error {
 	proof := kv.Table(proofTag).Number(uint64(entrance.ExpiryNs)).Raw([]byte(entrance.Proof))
@@ -109,10 +136,8 @@ func (m *machine) enter(id []byte, entrance *wire.Entrance) error {
 		if kv.Get(m.tx, subjectKey(given)) != nil {
 			return rpc.Errorf(rpc.Invalid, "the account has just become another user's: sign in again")
 		}
-		m.dropAccount(user)
 		given.SinceNs = m.command.TimeNs
-		m.tx.Set(subjectKey(given), []byte(grantee(user)))
-		kv.Save(m.tx, accountKey(user), given)
+		m.setAccount(user, given)
 	case known.GetSubject() != given.Subject:
 		return rpc.Errorf(rpc.Invalid, "the name of the %s was another account's at the provider: to give it to this one, disable the user and enable them again", spell(user))
 	}

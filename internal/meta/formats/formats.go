@@ -72,5 +72,7 @@ const (
 	Sites        = 4 // And office caches, and the address in a sighting.
 	OwnZones     = 4 // A metadata server that names no zone is in one of its own.
 
-	ZoneKeys = 5 // A zone is one however it is typed.
+	ZoneKeys       = 5 // A zone is one however it is typed.
+	Returns        = 5 // A device that logs in again keeps what is held against it.
+	PublicSubjects = 5 // Accounts outlast a new client id.
 )

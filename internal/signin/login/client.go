@@ -12,6 +12,7 @@ import (
 
 	"golang.org/x/oauth2"
 
+	"vouch/internal/identity"
 	"vouch/internal/quiet/quiethttp"
 	"vouch/internal/signin"
 )
@@ -22,6 +23,8 @@ type Request struct {
 	Host   string
 	State  string // Its directory.
 	Device string // The name that it already has, if any.
+	// Credentials, unless it has none, show that the name is still its own.
+	Credentials *identity.Credentials
 	// Visit has the person open an address.
 	Visit func(address string)
 	// Paste, if set, returns the code from a browser on another machine.
@@ -72,9 +75,11 @@ func Token(ctx context.Context, request Request) (user, token string, _ error) {
 		if given.err != nil {
 			return "", "", given.err
 		}
-		said, err := ask(ctx, http.MethodPost, front+redeemPath, url.Values{
-			"code": {given.code}, "verifier": {verifier}, "host": {request.Host}, "state": {request.State}, "device": {request.Device},
-		})
+		form := url.Values{"code": {given.code}, "verifier": {verifier}, "host": {request.Host}, "state": {request.State}, "device": {request.Device}}
+		if request.Credentials != nil {
+			form.Set("proof", request.Credentials.Prove(purpose, challenge))
+		}
+		said, err := ask(ctx, http.MethodPost, front+redeemPath, form)
 		user, token, _ = strings.Cut(said, "\n")
 		return user, token, err
 	}

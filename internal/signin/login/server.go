@@ -7,13 +7,11 @@ package login
 import (
 	"context"
 	"crypto/rand"
-	"encoding/base32"
 	"errors"
 	"fmt"
 	"net/http"
 	"net/url"
 	"regexp"
-	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -21,6 +19,7 @@ import (
 	"golang.org/x/oauth2"
 
 	"vouch/internal/cluster"
+	"vouch/internal/identity"
 	"vouch/internal/signin"
 	"vouch/internal/wire"
 )
@@ -32,8 +31,6 @@ const (
 	redeemPath          = "/signin/token"
 
 	purpose = "to enrol a device"
-	// maxDevices bounds what one person can add to the cluster.
-	maxDevices = 100
 )
 
 type server struct {
@@ -135,7 +132,13 @@ func (s server) redeem(r *http.Request) (string, error) {
 	if err != nil {
 		return "", err
 	}
-	name, keep, err := chooseDevice(user, r.PostFormValue("device"), stemOf(user.Party.Name, r.PostFormValue("host"), r.PostFormValue("state")))
+	was := former{name: r.PostFormValue("device"), key: identity.Prover(purpose, given.Challenge, r.PostFormValue("proof"))}
+	if identity.CheckName(was.name) == nil {
+		if was.wipes, err = s.admin.Meta.Wipes(r.Context(), was.name); err != nil {
+			return "", err
+		}
+	}
+	name, keep, err := chooseDevice(user, was, stemOf(user.Party.Name, r.PostFormValue("host"), r.PostFormValue("state")))
 	if err != nil {
 		return "", s.gate.RefuseStranger(r, purpose, err)
 	}
@@ -144,43 +147,4 @@ func (s server) redeem(r *http.Request) (string, error) {
 		return "", err
 	}
 	return user.Party.Name + "\n" + tokens[0], nil
-}
-
-// chooseDevice names the device of a person who has signed in. former is its name, if it has had one.
-// A revoked one starts afresh, so that signing in gives back nothing that was granted to the device alone.
-func chooseDevice(user *wire.PartyDetail, former, stem string) (name string, _ wire.Change_Keep, _ error) {
-	i := slices.IndexFunc(user.Devices, func(d *wire.Device) bool { return d.Name == former })
-	unused := slices.IndexFunc(user.Devices, func(d *wire.Device) bool {
-		return strings.HasPrefix(d.Name, stem) && len(d.PublicKey) == 0 && !d.Revoked
-	})
-	switch live := slices.DeleteFunc(slices.Clone(user.Devices), (*wire.Device).GetRevoked); {
-	case i >= 0 && !user.Devices[i].Revoked:
-		return former, wire.Change_ALL, nil
-	case former == "" && unused >= 0: // An earlier login from there failed after this step.
-		return user.Devices[unused].Name, wire.Change_NOBODY, nil
-	case len(live) >= maxDevices:
-		return "", 0, fmt.Errorf("%s has %d devices already: ask an administrator to revoke some", user.Party.Name, len(live))
-	case i >= 0:
-		return former, wire.Change_NOBODY, nil
-	case former != "":
-		return "", 0, fmt.Errorf("the device %.63s does not belong to %s: sign in as its user, or choose another --state", former, user.Party.Name)
-	}
-	return stem + strings.ToLower(rand.Text()[:4]), wire.Change_NOBODY, nil
-}
-
-// stemOf is how the names begin that a person's logins give one directory of one machine.
-func stemOf(user, host, state string) string {
-	sum := wire.Sum([]byte(state))
-	return fmt.Sprintf("%s-%s-%.2s", namePart(user, "@", "user"), namePart(host, ".", "device"), strings.ToLower(base32.StdEncoding.EncodeToString(sum[:])))
-}
-
-var unfit = regexp.MustCompile(`[^a-z0-9]+`)
-
-func namePart(text, end, otherwise string) string {
-	const longest = 24
-	text, _, _ = strings.Cut(strings.ToLower(text), end)
-	if text = strings.Trim(unfit.ReplaceAllString(text[:min(len(text), longest)], "-"), "-"); text == "" {
-		return otherwise
-	}
-	return text
 }

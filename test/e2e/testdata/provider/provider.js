@@ -12,15 +12,18 @@ await once(server, "listening");
 server.keepAliveTimeout = 0;
 const issuer = `http://127.0.0.2:${server.address().port}`;
 
+// A name with an @ is an address too, which is verified unless the account is NAME+impostor.
+const claimsOf = (sub, name, other) => ({ sub, preferred_username: name, ...(name.includes("@") && { email: name, email_verified: other !== "impostor" }) });
+
 const provider = new Provider(issuer, {
-  clients: [{ client_id: "vouch", client_secret: "a secret: +/=", redirect_uris: process.argv.slice(2) }],
+  clients: ["vouch", "second"].map((id) => ({ client_id: id, client_secret: "a secret: +/=", redirect_uris: process.argv.slice(2) })),
   jwks: { keys: [key.export({ format: "jwk" })] },
   cookies: { keys: [randomUUID()] },
   features: { devInteractions: { enabled: false }, rpInitiatedLogout: { enabled: false } }, // Their pages load fonts from the Internet.
   renderError: (ctx, out) => { ctx.body = out; },
-  claims: { openid: ["sub"], profile: ["preferred_username"], email: ["email"] },
+  claims: { openid: ["sub"], profile: ["preferred_username"], email: ["email", "email_verified"] },
   ttl: { AccessToken: 600, AuthorizationCode: 600, Grant: 600, IdToken: 600, Interaction: 600, Session: 600 },
-  findAccount: (_, sub) => ({ accountId: sub, claims: () => ({ sub, preferred_username: sub.split("+")[0] }) }),
+  findAccount: (_, sub) => ({ accountId: sub, claims: () => claimsOf(sub, ...sub.split("+")) }),
 });
 
 function resign(token, changes, signer = key) {
@@ -51,7 +54,7 @@ server.on("request", async (request, response) => {
   if (!request.url.startsWith("/interaction/")) return serve(request, response);
   const accountId = new URL(request.url, issuer).searchParams.get("login");
   if (!accountId) return response.setHeader("Content-Type", "text/html").end('<form><input name="login"><button>Sign in</button></form>');
-  const grant = new provider.Grant({ accountId, clientId: "vouch" });
+  const grant = new provider.Grant({ accountId, clientId: (await provider.interactionDetails(request, response)).params.client_id });
   grant.addOIDCScope("openid profile email");
   return provider.interactionFinished(request, response, { login: { accountId }, consent: { grantId: await grant.save() } });
 });

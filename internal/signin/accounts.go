@@ -1,0 +1,54 @@
+package signin
+
+import (
+	"cmp"
+	"encoding/json"
+	"fmt"
+	"slices"
+	"strings"
+
+	"vouch/internal/wire"
+)
+
+// person is what the provider says of whoever has signed in.
+type person struct {
+	account *wire.Account
+	name    string
+	address string // Only one that the provider has verified, since many let people type their own.
+}
+
+func personIn(claims map[string]any, chosen string) (p person, _ error) {
+	if fmt.Sprint(claims["email_verified"]) == "true" {
+		p.address, _ = claims["email"].(string)
+	}
+	claim := cmp.Or(chosen, DefaultClaim)
+	if chosen == "" && claims[claim] == nil && claims["email"] != nil {
+		claim = "email"
+	}
+	if p.name, _ = claims[claim].(string); p.name == "" {
+		return person{}, fmt.Errorf("the provider sent no %s: name the claim that has the user's name with `vouch admin signin set --user-claim`", claim)
+	} else if claim == "email" && p.address == "" {
+		return person{}, fmt.Errorf("the provider has not verified the address %q", p.name)
+	}
+	return p, nil
+}
+
+// mayBe reports whether a new account may become the user whose name it bears. People can
+// choose their names, so it must also have the user's id or address, if either is known.
+func (p person) mayBe(user *wire.Party) bool {
+	var profile struct{ Emails []struct{ Value string } }
+	_ = json.Unmarshal(user.Profile, &profile) // One that a command added has none.
+	addresses := []string{user.Name}
+	for _, email := range profile.Emails {
+		addresses = append(addresses, email.Value)
+	}
+	addresses = slices.DeleteFunc(addresses, func(address string) bool { return !strings.Contains(address, "@") })
+	if user.ExternalId == "" && len(addresses) == 0 {
+		return true
+	}
+	// Of equal length, or a letter that only folds to the right one would do.
+	isOwn := func(address string) bool {
+		return len(address) == len(p.address) && strings.EqualFold(address, p.address)
+	}
+	return user.ExternalId == p.account.Subject || slices.ContainsFunc(addresses, isOwn)
+}
