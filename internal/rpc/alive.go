@@ -10,8 +10,12 @@ const (
 	callingPingTicks = 1
 	idlePingTicks    = 2
 	silentTicks      = 3
+	starvedTicks     = 8
 	reprievedTicks   = 16
 )
+
+// handshakesOfYouth is for how long, in its own handshakes, a connection goes by how slow that was.
+const handshakesOfYouth = 30
 
 var (
 	pingFrame = newFrame(header{kind: kindPing})
@@ -23,6 +27,7 @@ type liveness struct {
 	ticks    atomic.Int32 // Of the watchdog, since anything arrived, apart from those before the peer's next beat was due.
 	heardAt  atomic.Int64 // By sinceStart.
 	promised atomic.Int64 // The period of the peer's beats, or zero.
+	doubted  atomic.Bool  // Until a pong, since anything else may have been on its way already.
 	beat     atomic.Pointer[Frame]
 	doze     doze
 }
@@ -35,10 +40,6 @@ func (l *liveness) heard() {
 // watch ends a silent connection. Counting ticks, not time, means that pausing
 // this process blames no peer.
 func (c *Conn) watch(tick time.Duration, onSilence, onMidFrame func(*Conn)) {
-	limit := int32(silentTicks)
-	if onSilence != nil {
-		limit = reprievedTicks
-	}
 	d := &c.alive.doze
 	d.began, d.tick = sinceStart(), tick
 	c.alive.heard()
@@ -57,10 +58,14 @@ func (c *Conn) watch(tick time.Duration, onSilence, onMidFrame func(*Conn)) {
 		if !calling && !midFrame && c.beginDoze() {
 			return 0
 		}
+		limit := silenceLimit(tick, c.handshake, sinceStart()-d.began)
+		if onSilence != nil {
+			limit = reprievedTicks
+		}
 		switch silent := c.alive.ticks.Add(1) - 1; {
 		case silent >= limit:
 			go c.fail(Errorf(Unavailable, "no answer for %v", time.Duration(limit)*tick))
-		case silent == silentTicks:
+		case silent == silentTicks && onSilence != nil:
 			onSilence(c)
 		case silent >= idlePingTicks, silent >= callingPingTicks && calling:
 			c.enqueue(pingFrame)
@@ -70,11 +75,20 @@ func (c *Conn) watch(tick time.Duration, onSilence, onMidFrame func(*Conn)) {
 	repeat(tick, d.step)
 }
 
+// silenceLimit is longer after a slow handshake. Whatever starved that delays pongs too, and dialling again would add to it.
+func silenceLimit(tick, handshake, age time.Duration) int32 {
+	if age > handshakesOfYouth*handshake {
+		return silentTicks
+	}
+	return int32(min(silentTicks+2*handshake/tick, starvedTicks))
+}
+
 // Silent reports whether the peer has left a ping unanswered.
 func (c *Conn) Silent() bool { return c.alive.ticks.Load() > silentTicks }
 
 // Doubt pings the peer now, without waiting for its beat. It counts as silent unless it is heard within two ticks.
 func (c *Conn) Doubt() {
+	c.alive.doubted.Store(true)
 	if ticks := c.alive.ticks.Load(); ticks < idlePingTicks && c.alive.ticks.CompareAndSwap(ticks, idlePingTicks) {
 		c.alive.rouse()
 		c.enqueue(pingFrame)

@@ -36,7 +36,7 @@ func (c *Conn) beginDoze() bool {
 	l, d := &c.alive, &c.alive.doze
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	if d.on = l.promised.Load() > 0 && l.ticks.Load() <= callingPingTicks && l.untilPing() > 0 && !c.calling(); !d.on {
+	if d.on = l.promised.Load() > 0 && !l.doubted.Load() && l.ticks.Load() <= callingPingTicks && l.untilPing() > 0 && !c.calling(); !d.on {
 		return false
 	}
 	if d.alarm == nil {

@@ -13,6 +13,7 @@ import (
 	"vouch/internal/identity"
 	"vouch/internal/rpc"
 	"vouch/internal/rpc/rpctest"
+	"vouch/internal/wire"
 )
 
 func TestAnIdleDeviceWakesOnlyForBeatsAndStillMissesOneInTime(t *testing.T) {
@@ -49,4 +50,36 @@ func TestAnIdleDeviceWakesOnlyForBeatsAndStillMissesOneInTime(t *testing.T) {
 			require.InDelta(t, latest-tick/2, time.Since(lastBeat), float64(tick/2+tick/20))
 		})
 	}
+}
+
+func TestADoubtOutlastsWhatThePeerSentBeforeItFellSilent(t *testing.T) {
+	rpctest.Simulate(t, func(t *testing.T) {
+		trust, address, conns := accepted(t)
+		var cut atomic.Bool
+		dialer := trust.Dialer(identity.Device, "d")
+		dialer.OnSilence = func(*rpc.Conn) {}
+		dialer.Network = func(ctx context.Context, address string) (net.Conn, error) {
+			conn, err := rpctest.Dial(ctx, address)
+			return unheard{conn, &cut, new(atomic.Int64)}, err
+		}
+		var mux rpc.Mux
+		tick.Handle(&mux, func(*rpc.Conn, *wire.Cursor) {})
+		device, err := dialer.Dial(t.Context(), address, identity.Gateway, &mux)
+		require.NoError(t, err)
+		defer device.Close()
+		gateway := <-conns
+		gateway.Beat(time.Hour)
+		time.Sleep(1500 * time.Millisecond)
+		device.Doubt()
+		time.Sleep(time.Second)
+		pinged := device.Sent()
+		time.Sleep(10 * time.Second)
+		require.Equal(t, pinged, device.Sent(), "an answer ends it")
+
+		cut.Store(true)
+		require.NoError(t, tick.Send(gateway, nil))
+		device.Doubt()
+		time.Sleep(4 * time.Second)
+		require.True(t, device.Silent())
+	})
 }

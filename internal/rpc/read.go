@@ -66,6 +66,8 @@ func (c *Conn) receive(h header) error {
 		c.hearFarewell(parseError(payload))
 	case h.kind == kindError:
 		c.settle(h.call, result{err: explainNotServed(parseError(payload), c.peer)})
+	case h.kind == kindPong:
+		c.alive.doubted.Store(false)
 	case h.kind == kindCancel:
 		c.stopServing(h.call)
 	case h.kind == kindPing && c.Backlog() == 0: // Anything queued is as good as a pong.

@@ -26,6 +26,11 @@ const (
 	// A detour costs two handshakes, so a race tries only a few, through servers that have answered lately.
 	mostDetours = 2
 	lately      = time.Second
+	// A path is broken only once it has been silent for outrunBy times as long as another took to answer.
+	// Whatever slows them all, as starvation does, then costs no handshake.
+	outrunBy = 3
+	// rivalsKept is how long after a race its rivals stay connected, in case there is another.
+	rivalsKept  = 30 * time.Second
 	adriftAfter = 2 * time.Second
 )
 
@@ -55,10 +60,17 @@ type remote struct {
 	path     atomic.Pointer[path]
 	racing   atomic.Bool
 	answered moment
+	rivals   map[string]*rival // By via. They belong to whoever is racing.
+}
+
+// rival is a path that outlives its race, so that no handshake is begun twice.
+type rival struct {
+	*path
+	unused *time.Timer // Closes it.
 }
 
 func newRemote(c *Client, address string) *remote {
-	r := &remote{client: c, address: address}
+	r := &remote{client: c, address: address, rivals: map[string]*rival{}}
 	r.path.Store(r.open(""))
 	return r
 }
@@ -86,54 +98,65 @@ func (r *remote) doubt() {
 	}
 	go func() {
 		defer r.racing.Store(false)
-		current, began := r.path.Load(), time.Now()
-		switch winner := r.race(current); {
-		case winner == nil || winner == current:
-		case r.answered.within(time.Since(began)): // The path was only slow, and leaving it would repeat every call.
-			winner.close()
-		default:
+		current := r.path.Load()
+		if winner := r.race(current); winner != nil {
+			r.rivals[winner.via].unused.Stop()
+			delete(r.rivals, winner.via)
 			r.replace(current, winner)
 		}
 		clock.Sleep(r.client.life, racePause)
 	}()
 }
 
-// race returns the first path to answer, or nil. The current one starts ahead,
-// and is already connected, so it loses only if it is broken.
-func (r *remote) race(current *path) (winner *path) {
-	ctx, cancel := context.WithTimeout(r.client.life, raceTimeout)
-	defer cancel()
-	answers, running := make(chan *path, mostDetours+len(relayRoles)+2), 0
-	enter := func(p *path) {
-		running++
-		go func() {
-			if !p.answers(ctx) {
+// race returns a path that has outrun the current one, or nil. Leaving one that is only slow would repeat every call.
+func (r *remote) race(current *path) *path {
+	began := time.Now()
+	ctx, end := context.WithTimeout(r.client.life, raceTimeout)
+	defer end()
+	refused, refuse := context.WithCancel(ctx)
+	go func() {
+		defer refuse()
+		if current.answers(ctx, probe) {
+			end()
+		}
+	}()
+	// staysSilent waits for the current path, unless that has failed outright.
+	staysSilent := func(wait time.Duration) bool {
+		clock.Sleep(refused, wait)
+		return ctx.Err() == nil && !r.answered.within(time.Since(began))
+	}
+	outruns := func(p *path, lane lane) bool {
+		asked := time.Now()
+		return p.answers(ctx, lane) && staysSilent(outrunBy*time.Since(asked)-time.Since(began))
+	}
+	if !staysSilent(headStart) {
+		return nil
+	}
+	vias := slices.DeleteFunc(append(r.detours(current), ""), func(via string) bool { return via == current.via })
+	winners := make(chan *path, len(vias))
+	for _, via := range vias {
+		go func(p *path) {
+			isPeer := via != "" && r.client.roleAt(via) == identity.Meta
+			if isPeer && !outruns(r.client.remoteAt(via).path.Load(), quick) || !outruns(p, probe) {
 				p = nil
 			}
-			answers <- p
-		}()
+			winners <- p
+		}(r.rival(via))
 	}
-	enter(current)
-	select {
-	case winner = <-answers:
-		running--
-	case <-time.After(headStart):
-	}
-	for _, via := range append(r.detours(current), "") {
-		if winner == nil && via != current.via && !r.answered.within(headStart) {
-			rival := r.open(via)
-			defer func() {
-				if rival != winner {
-					rival.close()
-				}
-			}()
-			enter(rival)
+	for range vias {
+		if winner := <-winners; winner != nil {
+			return winner
 		}
 	}
-	for ; winner == nil && running > 0; running-- {
-		winner = <-answers
+	return nil
+}
+
+func (r *remote) rival(via string) *path {
+	if kept := r.rivals[via]; kept == nil || !kept.unused.Reset(rivalsKept) {
+		p := r.open(via)
+		r.rivals[via] = &rival{p, time.AfterFunc(rivalsKept, p.close)}
 	}
-	return winner
+	return r.rivals[via].path
 }
 
 // detours picks servers to go through. When none answers either, the trouble is
@@ -143,7 +166,10 @@ func (r *remote) detours(current *path) []string {
 		return via == r.address || via == current.via || !r.client.remoteAt(via).answered.within(lately)
 	})
 	rand.Shuffle(len(vias), func(i, j int) { vias[i], vias[j] = vias[j], vias[i] })
-	return append(vias[:min(len(vias), mostDetours)], r.client.relays()...)
+	if vias = vias[:min(len(vias), mostDetours)]; current.links[quick].Connected() != nil {
+		return vias // Relays cannot be tried for free, so they wait until the connection has been given up.
+	}
+	return append(vias, r.client.relays()...)
 }
 
 // adrift reports a client that may use any server's tunnel, and has been out of touch for longer than an election.
@@ -174,8 +200,8 @@ func (c *Client) roleAt(address string) identity.Role {
 	return identity.Meta
 }
 
-func (p *path) answers(ctx context.Context) bool {
-	_, err := wire.MetaLocate.Do(ctx, p.links[probe], &wire.LocateRequest{MapVersion: math.MaxUint64})
+func (p *path) answers(ctx context.Context, lane lane) bool {
+	_, err := wire.MetaLocate.Do(ctx, p.links[lane], &wire.LocateRequest{MapVersion: math.MaxUint64})
 	return err == nil
 }
 
@@ -203,7 +229,7 @@ func (r *remote) returnFrom(detour *path) {
 			return
 		}
 		ctx, cancel := context.WithTimeout(r.client.life, 2*headStart)
-		if good++; !direct.answers(ctx) {
+		if good++; !direct.answers(ctx, probe) {
 			good = 0
 		}
 		cancel()

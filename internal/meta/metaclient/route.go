@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"vouch/internal/clock"
 	"vouch/internal/rpc"
 	"vouch/internal/wire"
 )
@@ -172,24 +173,35 @@ func (c *Client) locate(g *group) {
 		}
 		go func() {
 			defer g.asking.Delete(address)
-			ctx, cancel := context.WithTimeout(c.life, locateTimeout)
-			defer cancel()
-			server := c.remoteAt(address)
-			reply, err := wire.MetaLocate.Do(ctx, server.link(quick), request)
-			if err != nil {
-				if g.explain(err, rpc.CodeOf(err) == rpc.Denied); c.adrift() {
-					server.doubt()
-				}
-				return
-			}
-			server.answered.note()
-			c.Learn(reply.Map)
-			if reply.Problem != "" {
-				g.explain(errors.New(reply.Problem), true)
-			}
-			g.hear(reply.Leader, reply.Term)
+			c.askWhoLeads(g, c.remoteAt(address), request)
 		}()
 	}
+}
+
+// askWhoLeads takes an answer however late it is, or a starved client would never find a leader.
+func (c *Client) askWhoLeads(g *group, server *remote, request *wire.LocateRequest) {
+	missed := func(err error) {
+		if g.explain(err, rpc.CodeOf(err) == rpc.Denied); c.adrift() {
+			server.doubt()
+		}
+	}
+	waiting, answered := context.WithCancel(c.life)
+	go func() {
+		for clock.Sleep(waiting, locateTimeout) {
+			missed(context.DeadlineExceeded)
+		}
+	}()
+	reply, err := wire.MetaLocate.Do(waiting, server.link(quick), request)
+	if answered(); err != nil {
+		missed(err)
+		return
+	}
+	server.answered.note()
+	c.Learn(reply.Map)
+	if reply.Problem != "" {
+		g.explain(errors.New(reply.Problem), true)
+	}
+	g.hear(reply.Leader, reply.Term)
 }
 
 // attempt is one try at a call. It may reset slow to show that it is alive.

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"context"
+	"net"
 	"sync/atomic"
 	"time"
 
@@ -102,7 +103,12 @@ func (r *run) dial(name string, mux *rpc.Mux) (*rpc.Conn, error) {
 	if !known {
 		return nil, rpc.Errorf(rpc.Unavailable, "the cluster map has no server named %s", name)
 	}
-	ctx, cancel := context.WithTimeout(r.ctx, dialTimeout)
-	defer cancel()
-	return r.cfg.Dialer.To(name).Dial(ctx, address, identity.Meta, mux)
+	dialer := r.cfg.Dialer.To(name)
+	// A server that has taken the connection is there, so its handshake is not hurried.
+	dialer.Network = func(ctx context.Context, address string) (net.Conn, error) {
+		ctx, cancel := context.WithTimeout(ctx, dialTimeout)
+		defer cancel()
+		return r.cfg.Dialer.DialRaw(ctx, address)
+	}
+	return dialer.Dial(r.ctx, address, identity.Meta, mux)
 }

@@ -1,0 +1,27 @@
+# Starved servers kept dialling each other
+
+**Found by** CI: beside other tests, the clusters of `test/network` never became ready.
+
+**How it shows.** One case of that test, whose nine servers share a process under the race detector, was held to a fifth of a core by a cgroup.
+Unstarved, the whole case opens 180 connections. Starved, it opened 926 in its first minute, and went on at that rate.
+
+**Cause.** Every wait for a peer was a fixed time, and the answer to each that ran out was a handshake, the dearest thing that a server does.
+
+| Wait | Rule now | Connections in a minute |
+|---|---|---|
+| Before | | 926 |
+| After 250 ms a race opened two detours, and closed them unfinished | A path is broken only if it stays silent three times as long as a peer takes to answer on a connection that is open anyway. Rivals stay connected between races | |
+| An answer to "who leads?" was thrown away after 2 s | It is taken however late | |
+| Raft gave a dial 3 s, with its handshake | The 3 s end once TCP has connected | 566 |
+| Three silent seconds ended any connection | One whose handshake was slow gets twice that time more, up to eight ticks, for thirty times as long as the handshake took | 276 |
+| Block servers tried gateways' tunnels after 250 ms | Only once the direct connection has ended | 259, in 81 s |
+
+One run each, on a shared machine at a load of 40 to 230. With two fifths of a core, the first three rows took the case from 45 s and 290 connections to 33 s and 214.
+
+**Wrong guess.** We blamed the detours. A log of each dial and its end showed the watchdog: 150 connections ended with "no answer for 3s" within 20 s, and their handshakes starved the next 150.
+
+**Rejected.** One gauge of slowness for the whole process, from its recent handshakes. A single paused peer would then have slowed the finding of every other fault.
+
+**Left.** With a fifth of a core that case still runs out of its own time, though it no longer dials in a storm. At a load of 250 on 32 cores, two cases did, one before anything was cut. So `.ci/test` still runs it alone. A handshake still has only 10 s.
+
+**Test.** `TestAStarvedClientKeepsItsConnectionsAndGetsItsAnswers`, on the simulated clock. The old code dialled 18 times where 4 do.
