@@ -18,6 +18,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"vouch/internal/blocks"
+	"vouch/internal/disk"
 	"vouch/internal/gateway"
 	"vouch/internal/identity"
 	"vouch/internal/meta"
@@ -59,6 +60,11 @@ type server interface {
 	Ready() error
 }
 
+// roomyDisk keeps the machine's own free space from putting a server in its reserve.
+type roomyDisk struct{ disk.FS }
+
+func (roomyDisk) Space() (disk.Space, error) { return disk.Space{Total: 1 << 40, Free: 1 << 39}, nil }
+
 func startCluster(t *testing.T, limits gateway.Limits) *cluster { return startGateways(t, 2, limits) }
 
 func startGateways(t *testing.T, gateways int, limits gateway.Limits) *cluster {
@@ -84,8 +90,12 @@ func startGateways(t *testing.T, gateways int, limits gateway.Limits) *cluster {
 		case "meta":
 			s, err = meta.Open(meta.Config{Name: spec.Name, Dir: t.TempDir(), Founding: founding, Seeds: seeds, Authority: c.Authority, Dialer: dialer, Logger: quiet})
 		case "block":
+			dir := t.TempDir()
+			files, failure := disk.Open(dir)
+			require.NoError(t, failure)
+			t.Cleanup(func() { files.Close() })
 			s, err = blocks.Open(blocks.Config{
-				Name: spec.Name, Dir: t.TempDir(), Seeds: seeds, Dialer: dialer, Logger: quiet,
+				Name: spec.Name, Dir: dir, FS: roomyDisk{files}, Seeds: seeds, Dialer: dialer, Logger: quiet,
 				Clock: func() time.Time { return time.Now().Add(time.Duration(c.ahead.Load())) },
 			})
 		default:

@@ -8,6 +8,7 @@ import (
 	"io"
 	"log/slog"
 	"net"
+	"os"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -23,12 +24,13 @@ import (
 	"vouch/internal/meta/metaclient"
 	"vouch/internal/rpc"
 	"vouch/internal/rpc/rpctest"
+	"vouch/internal/testbed/apart"
 	"vouch/internal/wire"
 )
 
 const day = 24 * time.Hour
 
-// cluster runs real servers over loopback TLS, each with its own clock.
+// cluster runs real servers over TLS, each with its own clock.
 type cluster struct {
 	t        *testing.T
 	ctx      context.Context
@@ -52,8 +54,14 @@ type node struct {
 	stop   func()
 }
 
-func newCluster(t *testing.T, shards int) *cluster {
-	t.Parallel()
+func TestMain(m *testing.M) { os.Exit(apart.Run(m)) }
+
+// inCluster simulates the clock, so that a starved machine causes no election and no missed deadline.
+func inCluster(t *testing.T, shards int, test func(*testing.T, *cluster)) {
+	rpctest.Simulate(t, func(t *testing.T) { test(t, startCluster(t, shards)) })
+}
+
+func startCluster(t *testing.T, shards int) *cluster {
 	ctx, cancel := context.WithTimeout(context.Background(), 2*time.Minute)
 	t.Cleanup(cancel)
 	c := &cluster{t: t, ctx: ctx, trust: rpctest.NewTrust(t), nodes: map[string]*node{}}
@@ -82,7 +90,7 @@ func (c *cluster) newNode(name string) *node {
 func (c *cluster) start(n *node, founding *wire.ClusterMap) {
 	dialer := c.trust.Dialer(identity.Meta, n.Name)
 	dialer.Network = func(ctx context.Context, address string) (net.Conn, error) {
-		conn, err := rpc.DialTCP(ctx, address)
+		conn, err := rpctest.Dial(ctx, address)
 		return mutableConn{conn, n}, err
 	}
 	var err error
@@ -108,11 +116,7 @@ func (c *cluster) start(n *node, founding *wire.ClusterMap) {
 }
 
 func (c *cluster) restart(n *node) {
-	c.eventually(func() bool {
-		var err error
-		n.listener, err = new(net.ListenConfig).Listen(c.ctx, "tcp", n.Address)
-		return err == nil
-	}, "its port")
+	n.listener = rpctest.Reopen(n.listener)
 	c.start(n, c.founding)
 }
 
@@ -149,7 +153,7 @@ func (c *cluster) newcomer(role identity.Role, name string) rpc.Dialer {
 	require.NoError(c.t, err)
 	credentials, err := c.trust.Dialer(role, name).Credentials.Join(key, certificate)
 	require.NoError(c.t, err)
-	return rpc.Dialer{Credentials: credentials}
+	return rpc.Dialer{Credentials: credentials, Network: rpctest.Dial}
 }
 
 func (c *cluster) clientVia(dialer rpc.Dialer) *metaclient.Client {

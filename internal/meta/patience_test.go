@@ -11,12 +11,13 @@ import (
 )
 
 func TestACheckWithNoDeadlineGivesUpOnAGroupWithNoLeader(t *testing.T) {
-	c := newCluster(t, 1)
-	c.shardLeader()
-	c.nodes["meta1"].stop()
-	c.nodes["meta2"].stop()
-	c.admin.GiveUpAfter(time.Second)
-	_, err := collect.Collector{Meta: c.admin}.Fsck(c.ctx, false)
-	require.Equal(t, rpc.Unavailable, rpc.CodeOf(err), err)
-	require.NoError(t, c.ctx.Err())
+	inCluster(t, 1, func(t *testing.T, c *cluster) {
+		c.shardLeader()
+		c.nodes["meta1"].stop()
+		c.nodes["meta2"].stop()
+		c.admin.GiveUpAfter(time.Second)
+		_, err := collect.Collector{Meta: c.admin}.Fsck(c.ctx, false)
+		require.Equal(t, rpc.Unavailable, rpc.CodeOf(err), err)
+		require.NoError(t, c.ctx.Err())
+	})
 }

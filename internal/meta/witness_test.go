@@ -82,49 +82,51 @@ func (c *cluster) override() {
 }
 
 func TestTwoDisksRolledBackTogetherLoseNothingInSilence(t *testing.T) {
-	c := newCluster(t, 1)
-	folder := c.newFolder("shared")
-	c.commit(folder, create("kept", "x"))
-	rollBack := c.copyDisks("meta1", "meta2")
-	c.awaitReady()
-	c.nodes["meta3"].stop()
-	c.commit(folder, create("lost", "x"))
-	collector := c.client(identity.Admin, "collector")
-	condemned, err := collector.Mark(c.ctx, 1)
-	require.NoError(t, err)
-	rollBack()
-
-	// A client that has seen nothing takes the log past the lost commit's index.
-	for range 10 {
-		_, err := c.admin.RaiseFloor(c.ctx, 1)
+	inCluster(t, 1, func(t *testing.T, c *cluster) {
+		folder := c.newFolder("shared")
+		c.commit(folder, create("kept", "x"))
+		rollBack := c.copyDisks("meta1", "meta2")
+		c.awaitReady()
+		c.nodes["meta3"].stop()
+		c.commit(folder, create("lost", "x"))
+		collector := c.client(identity.Admin, "collector")
+		condemned, err := collector.Mark(c.ctx, 1)
 		require.NoError(t, err)
-	}
-	heads := make(chan *wire.HeadsReply, 1)
-	go func() {
-		reply, _ := c.gateway.Heads(c.ctx, &wire.HeadsRequest{Folders: []uint64{folder}})
-		heads <- reply
-	}()
-	c.awaitStop()
-	require.Empty(t, heads, "the gateway was answered from the wrong history")
+		rollBack()
 
-	c.override()
-	require.EqualValues(t, 1, (<-heads).Heads[0].Seq)
-	c.awaitReady()
-	require.ErrorContains(t, c.gateway.CheckHistory(c.ctx, 1, condemned), "given up")
-	condemned, err = collector.Mark(c.ctx, 1)
-	require.NoError(t, err)
-	require.NoError(t, c.gateway.CheckHistory(c.ctx, 1, condemned))
+		// A client that has seen nothing takes the log past the lost commit's index.
+		for range 10 {
+			_, err := c.admin.RaiseFloor(c.ctx, 1)
+			require.NoError(t, err)
+		}
+		heads := make(chan *wire.HeadsReply, 1)
+		go func() {
+			reply, _ := c.gateway.Heads(c.ctx, &wire.HeadsRequest{Folders: []uint64{folder}})
+			heads <- reply
+		}()
+		c.awaitStop()
+		require.Empty(t, heads, "the gateway was answered from the wrong history")
+
+		c.override()
+		require.EqualValues(t, 1, (<-heads).Heads[0].Seq)
+		c.awaitReady()
+		require.ErrorContains(t, c.gateway.CheckHistory(c.ctx, 1, condemned), "given up")
+		condemned, err = collector.Mark(c.ctx, 1)
+		require.NoError(t, err)
+		require.NoError(t, c.gateway.CheckHistory(c.ctx, 1, condemned))
+	})
 }
 
 func TestOneDiskRolledBackStopsNothing(t *testing.T) {
-	c := newCluster(t, 1)
-	ctx, cancel := context.WithCancel(c.ctx)
-	defer cancel()
-	go c.gateway.Witness(ctx)
-	folder := c.newFolder("shared")
-	rollBack := c.copyDisks("meta1")
-	c.commit(folder, create("one", "x"))
-	rollBack()
-	require.EqualValues(t, 2, c.commit(folder, create("two", "x")).Seq)
-	c.awaitReady()
+	inCluster(t, 1, func(t *testing.T, c *cluster) {
+		ctx, cancel := context.WithCancel(c.ctx)
+		defer cancel()
+		go c.gateway.Witness(ctx)
+		folder := c.newFolder("shared")
+		rollBack := c.copyDisks("meta1")
+		c.commit(folder, create("one", "x"))
+		rollBack()
+		require.EqualValues(t, 2, c.commit(folder, create("two", "x")).Seq)
+		c.awaitReady()
+	})
 }

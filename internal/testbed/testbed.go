@@ -131,6 +131,9 @@ func (b *Bed) reviewLogs() {
 			b.t.Logf("%s ends:\n%s", path, log[max(0, len(log)-1000):])
 		}
 	}
+	if b.t.Failed() {
+		b.keepLogs(logs)
+	}
 }
 
 // Signal sends a signal to a server or a device.

@@ -61,8 +61,23 @@ func run(t *testing.T, binary string, args ...string) (r report.Report, code int
 	return r, cmd.ProcessState.ExitCode()
 }
 
+// keptOnFailure returns a directory for a run's records, which vouch-sim check can read again.
+func keptOnFailure(t *testing.T) string {
+	t.Helper()
+	dir, err := os.MkdirTemp("", t.Name()) //nolint:usetesting // It may outlast the test.
+	require.NoError(t, err)
+	t.Cleanup(func() {
+		if t.Failed() {
+			t.Log("the run's history and logs are in", dir)
+		} else {
+			require.NoError(t, os.RemoveAll(dir))
+		}
+	})
+	return dir
+}
+
 func TestEveryPromiseSurvivesEveryEvent(t *testing.T) {
-	dir := t.TempDir()
+	dir := keptOnFailure(t)
 	r, code := run(t, build(t), "run", filepath.Join(root, "workloads/every-fault.toml"), "--dir", dir, "--scale", "0.5")
 	require.Empty(t, r.Violations)
 	require.Zero(t, code)

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -22,7 +23,10 @@ func (s *servers) backUp() (restore func()) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	meta, blocks, log := s.meta.Clone(), maps.Clone(s.blocks), slices.Clone(s.log)
-	return func() { s.meta, s.blocks, s.log = meta, blocks, log }
+	return func() {
+		synctest.Wait() // A sleep does not order this after the members' last calls.
+		s.meta, s.blocks, s.log = meta, blocks, log
+	}
 }
 
 func (s *servers) ageHistory() {

@@ -38,7 +38,7 @@ func Listen(t testing.TB) net.Listener {
 	var listener net.Listener
 	var err error
 	if n := simulated.Load(); n != nil {
-		listener = n.listen()
+		listener = n.listen(n.newAddress())
 	} else {
 		listener, err = net.Listen("tcp", "127.0.0.1:0")
 	}

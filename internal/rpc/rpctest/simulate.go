@@ -53,8 +53,11 @@ func (n *network) newAddress() net.Addr {
 	return &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1), Port: 1<<16 + int(n.lastPort.Add(1))}
 }
 
-func (n *network) listen() net.Listener {
-	l := &listener{address: n.newAddress(), arrivals: make(chan net.Conn)}
+// Reopen listens again where a closed listener of this simulation did.
+func Reopen(closed net.Listener) net.Listener { return simulated.Load().listen(closed.Addr()) }
+
+func (n *network) listen(address net.Addr) net.Listener {
+	l := &listener{address: address, arrivals: make(chan net.Conn)}
 	l.open, l.close = context.WithCancel(context.Background())
 	n.listeners.Store(l.address.String(), l)
 	return l
