@@ -7,6 +7,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"strings"
 
 	"vouch/internal/device/quarantine"
 	"vouch/internal/device/report"
@@ -22,6 +23,8 @@ func homeOf(item quarantine.Item, there report.Occupant, device target) (string,
 		return "", fmt.Errorf("some of its bytes are not what was written, so it cannot replace %s: copy it elsewhere with --to", item.Path)
 	case !filepath.IsLocal(item.Path):
 		return "", errors.New("its old name is not known: choose one with --to")
+	case item.Homeless:
+		return "", fmt.Errorf("this device cannot tell which of its folders, if any, %s was in: choose a place with --to", item.Path)
 	case link != "":
 		return "", fmt.Errorf("%s is now a symbolic link, which may lead out of the folder: choose a place with --to", link)
 	case isDirectory(item.File) && exists(home):
@@ -34,8 +37,14 @@ func homeOf(item quarantine.Item, there report.Occupant, device target) (string,
 	return home, nil
 }
 
-// copyOut copies a file, a link or a tree. A file arrives whole or not at all.
-func copyOut(source, destination string) error {
+// copyOut copies a file, a link or a tree. A file arrives whole or not at all, and only if it has the item's sum.
+func copyOut(item quarantine.Item, destination string) (err error) {
+	source := item.File
+	defer func() {
+		if errors.Is(err, quarantine.ErrChanged) {
+			err = fmt.Errorf("%w, so it was not restored. What is left is at %s", err, source)
+		}
+	}()
 	if err := os.MkdirAll(filepath.Dir(destination), 0o777); err != nil {
 		return err
 	}
@@ -43,6 +52,9 @@ func copyOut(source, destination string) error {
 		return os.CopyFS(destination, os.DirFS(source))
 	}
 	if link, err := os.Readlink(source); err == nil {
+		if err := item.Sum.Check(strings.NewReader(link)); err != nil {
+			return err
+		}
 		return os.Symlink(link, destination)
 	}
 	kept, err := os.Open(source)
@@ -59,7 +71,7 @@ func copyOut(source, destination string) error {
 		err = pending.Chmod(old.Mode().Perm())
 	}
 	if err == nil {
-		_, err = io.Copy(pending, kept)
+		err = item.Sum.Check(io.TeeReader(kept, pending))
 	}
 	if err = errors.Join(err, pending.Sync(), pending.Close()); err == nil {
 		err = os.Rename(pending.Name(), destination)

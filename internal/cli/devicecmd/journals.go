@@ -45,7 +45,7 @@ func partner(item quarantine.Item, path string, items []quarantine.Item) (neares
 	gap := longestCopy
 	for _, other := range items {
 		alike := strings.HasPrefix(other.Reason, item.Reason) || strings.HasPrefix(item.Reason, other.Reason)
-		if apart := other.Time.Sub(item.Time).Abs(); other.Path == path && alike && apart < gap {
+		if apart := other.Time.Sub(item.Time).Abs(); other.Folder == item.Folder && other.Path == path && alike && apart < gap {
 			nearest, gap = other, apart
 		}
 	}
@@ -60,13 +60,13 @@ func copyWithJournals(item quarantine.Item, items []quarantine.Item, destination
 		switch {
 		case err != nil:
 		case !exists(path):
-			made, err = append(made, path), copyOut(journal.File, path)
+			made, err = append(made, path), copyOut(journal, path)
 		case !haveSameBytes(journal.File, path):
 			err = fmt.Errorf("%s is the journal of another database, which may be in use: close that, or choose another place with --to", path)
 		}
 	}
 	if err == nil {
-		err = copyOut(item.File, destination)
+		err = copyOut(item, destination)
 	}
 	if err != nil {
 		for _, path := range made {

@@ -1,6 +1,7 @@
 package devicecmd
 
 import (
+	"encoding/hex"
 	"os"
 	"path/filepath"
 	"testing"
@@ -9,6 +10,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"vouch/internal/device/quarantine"
+	"vouch/internal/device/report"
+	"vouch/internal/wire"
 )
 
 func TestAJournalBelongsToTheDatabaseThatWasSetAsideWithIt(t *testing.T) {
@@ -45,4 +48,29 @@ func TestARestoreThatFailsLeavesTheDatabaseAndJournalThatWereThere(t *testing.T)
 		text, _ := os.ReadFile(path)
 		require.Equal(t, "live", string(text))
 	}
+}
+
+func TestAnItemWhoseBytesHaveChangedIsNotRestored(t *testing.T) {
+	hash := wire.Sum([]byte("good"))
+	for _, rotten := range []int{0, 1} {
+		kept, home := t.TempDir(), t.TempDir()
+		var items []quarantine.Item
+		for _, name := range []string{"db", "db-journal"} {
+			items = append(items, quarantine.Item{ID: name, Path: "f/" + name, File: filepath.Join(kept, name), Sum: quarantine.Sum(hex.EncodeToString(hash[:]))})
+			require.NoError(t, os.WriteFile(filepath.Join(kept, name), []byte("good"), 0o600))
+		}
+		require.NoError(t, copyWithJournals(items[0], items, filepath.Join(t.TempDir(), "db")))
+		require.NoError(t, os.WriteFile(items[rotten].File, []byte("gold"), 0o600))
+		require.ErrorIs(t, copyWithJournals(items[0], items, filepath.Join(home, "db")), quarantine.ErrChanged)
+		left, err := os.ReadDir(home)
+		require.NoError(t, err)
+		require.Empty(t, left)
+	}
+}
+
+func TestAnItemOfAnotherFolderIsNoJournalAndHasNoHomeByItsName(t *testing.T) {
+	items := []quarantine.Item{{ID: "0", Path: "f/db", Folder: 1}, {ID: "1", Path: "f/db-journal", Folder: 2, Homeless: true}}
+	require.Empty(t, journalsOf(items[0], items))
+	_, err := homeOf(items[1], report.Occupant{}, target{mount: t.TempDir()})
+	require.ErrorContains(t, err, "--to")
 }

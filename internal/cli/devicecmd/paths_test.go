@@ -50,7 +50,7 @@ func TestAnItemIsRestoredUnderTheLongestName(t *testing.T) {
 	source, destination := filepath.Join(t.TempDir(), "kept"), filepath.Join(t.TempDir(), strings.Repeat("n", 255))
 	require.NoError(t, os.WriteFile(source, []byte("new"), 0o600))
 	require.NoError(t, os.WriteFile(destination, []byte("old"), 0o700))
-	require.NoError(t, copyOut(source, destination))
+	require.NoError(t, copyOut(quarantine.Item{File: source}, destination))
 	text, _ := os.ReadFile(destination)
 	require.Equal(t, "new", string(text))
 	info, _ := os.Stat(destination)

@@ -27,7 +27,11 @@ func (v *Version) SetAside(reason string) (quarantine.Item, error) {
 }
 
 func (v *Version) quarantine() *quarantine.Store {
-	return v.store.cfg.Quarantine.From(v.currentName().File)
+	return v.store.quarantineFor(v.currentName())
+}
+
+func (s *Store) quarantineFor(name Name) *quarantine.Store {
+	return s.cfg.Quarantine.In(name.Folder).From(name.File)
 }
 
 // verifiedRead is the ReadAt of a version or a draft.
@@ -221,5 +225,5 @@ func (d *Draft) scrap(cut func(disk.File) error) {
 	}
 }
 
-// File returns the id in its Name.
-func (d *Draft) File() uint64 { return d.v.currentName().File }
+// Name returns the last that it was given.
+func (d *Draft) Name() Name { return d.v.currentName() }

@@ -282,7 +282,7 @@ func (s *Store) keepEvidence(name Name, b *body, size, offset, end int64) (strin
 	if size > maxWholeEvidence {
 		reason, fill = reason+quarantine.OnlyChangedBlocks, justRange
 	}
-	item, err := s.cfg.Quarantine.From(name.File).Keep(name.Path, reason, fill)
+	item, err := s.quarantineFor(name).Keep(name.Path, reason, fill)
 	if err == nil {
 		b.incident = &incident{item.ID, map[int64]bool{offset: true}}
 	}

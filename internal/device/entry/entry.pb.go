@@ -1311,7 +1311,8 @@ type Aside struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Path          string                 `protobuf:"bytes,1,opt,name=path,proto3" json:"path,omitempty"`
 	Reason        string                 `protobuf:"bytes,2,opt,name=reason,proto3" json:"reason,omitempty"`
-	Saved         *Stored                `protobuf:"bytes,3,opt,name=saved,proto3" json:"saved,omitempty"` // Unless it is a draft. It keeps its version and its body from being freed.
+	Saved         *Stored                `protobuf:"bytes,3,opt,name=saved,proto3" json:"saved,omitempty"`    // Unless it is a draft. It keeps its version and its body from being freed.
+	Folder        uint64                 `protobuf:"varint,4,opt,name=folder,proto3" json:"folder,omitempty"` // Zero for a draft that knows its own, and from the sixth release or earlier.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1365,6 +1366,13 @@ func (x *Aside) GetSaved() *Stored {
 		return x.Saved
 	}
 	return nil
+}
+
+func (x *Aside) GetFolder() uint64 {
+	if x != nil {
+		return x.Folder
+	}
+	return 0
 }
 
 var File_entry_proto protoreflect.FileDescriptor
@@ -1496,11 +1504,12 @@ const file_entry_proto_rawDesc = "" +
 	"\x06taking\x18- \x01(\v2\r.vouch.CursorR\x06taking\x12\x19\n" +
 	"\badded_ns\x18( \x01(\x10R\aaddedNs\x12\x19\n" +
 	"\astopped\x18\xaa\x01 \x01(\x04R\astopped\x12!\n" +
-	"\x05forks\x18Z \x03(\v2\v.vouch.ForkR\x05forks\"^\n" +
+	"\x05forks\x18Z \x03(\v2\v.vouch.ForkR\x05forks\"v\n" +
 	"\x05Aside\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12)\n" +
-	"\x05saved\x18\x03 \x01(\v2\x13.vouch.entry.StoredR\x05saved*+\n" +
+	"\x05saved\x18\x03 \x01(\v2\x13.vouch.entry.StoredR\x05saved\x12\x16\n" +
+	"\x06folder\x18\x04 \x01(\x04R\x06folder*+\n" +
 	"\x05Check\x12\t\n" +
 	"\x05USUAL\x10\x00\x12\n" +
 	"\n" +

@@ -419,6 +419,7 @@ func (m *Aside) CloneVT() *Aside {
 	r.Path = m.Path
 	r.Reason = m.Reason
 	r.Saved = m.Saved.CloneVT()
+	r.Folder = m.Folder
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -972,6 +973,9 @@ func (this *Aside) EqualVT(that *Aside) bool {
 		return false
 	}
 	if !this.Saved.EqualVT(that.Saved) {
+		return false
+	}
+	if this.Folder != that.Folder {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2380,6 +2384,11 @@ func (m *Aside) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Folder != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Folder))
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.Saved != nil {
 		size, err := m.Saved.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -2943,6 +2952,9 @@ func (m *Aside) SizeVT() (n int) {
 	if m.Saved != nil {
 		l = m.Saved.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Folder != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Folder))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6031,6 +6043,25 @@ func (m *Aside) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Folder", wireType)
+			}
+			m.Folder = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Folder |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

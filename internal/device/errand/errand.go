@@ -141,10 +141,12 @@ func (l *List) run(job *Errand) (err error) {
 	switch {
 	case job.WasSent:
 	case job.Draft != nil:
-		job.Draft.Rename(content.Name{File: job.Draft.File(), Path: job.Path})
+		name := job.Draft.Name()
+		name.Path = job.Path
+		job.Draft.Rename(name)
 		_, err = job.Draft.SetAside(job.Reason)
 	case job.ID != 0 && job.Saved == nil:
-		if _, err = l.Quarantine.Move(job.Path, job.Reason, content.Path(content.ID(job.ID))); disk.IsAbsence(err) {
+		if _, err = l.Quarantine.In(job.Folder).Move(job.Path, job.Reason, content.Path(content.ID(job.ID))); disk.IsAbsence(err) {
 			return nil // An earlier try moved it.
 		}
 	case job.IfDamaged:

@@ -1,9 +1,12 @@
 package files
 
 import (
+	"strings"
+
 	"vouch/internal/device/content"
 	"vouch/internal/device/entry"
 	"vouch/internal/device/errand"
+	"vouch/internal/device/quarantine"
 	"vouch/internal/device/tree"
 	"vouch/internal/disk"
 )
@@ -19,7 +22,7 @@ func (c *Core) quarantineSaved(e *file, aside *entry.Aside) {
 		return
 	}
 	job := &errand.Errand{Aside: aside.CloneVT(), ID: c.newID(), Version: version}
-	job.Saved = e.LastWhole().CloneVT()
+	job.Folder, job.Saved = e.folder.Id, e.LastWhole().CloneVT()
 	if c.rounds.Live(job.Saved.Version) == nil {
 		job.Saved.Version = 0
 	}
@@ -41,7 +44,7 @@ func (c *Core) holdSaved(job *errand.Errand) {
 
 // resumeSaved takes up such an errand after a restart.
 func (c *Core) resumeSaved(r *recovery, job *errand.Errand) {
-	name, saved := content.Name{Path: job.Path}, job.Saved
+	name, saved := content.Name{Folder: job.Folder, Path: job.Path}, job.Saved
 	if c.reclaimVersion(r, name, saved.Version, saved.Content); c.claimVersion(r, saved.Version, saved.Content) {
 		job.Version = c.rounds.Get(saved.Version).Version.Retain()
 		job.Version.Rename(name)
@@ -52,4 +55,28 @@ func (c *Core) resumeSaved(r *recovery, job *errand.Errand) {
 		c.notify(job.Path, "a save was lost on its way to quarantine")
 	}
 	c.holdSaved(job)
+}
+
+func (c *Core) migrateQuarantine() {
+	older, err := c.quarantine.Migrate(c.folderOfItem)
+	if err != nil {
+		c.cfg.Logger.Warn("cannot bring the quarantine up to date until the next start", "error", err)
+	}
+	c.background.Go(func() { c.quarantine.SumOlder(c.ctx, older) })
+}
+
+// folderOfItem finds where an earlier release set an item aside: by its file, or else by a name that no later folder has taken. It is zero in doubt.
+func (c *Core) folderOfItem(item quarantine.Item) (id uint64) {
+	c.locked(func() {
+		name, _, _ := strings.Cut(item.Path, "/")
+		if f := c.folderNamed(name); f != nil && f.AddedNs <= item.Time.UnixNano() {
+			id = f.Id
+		}
+		for _, f := range c.all {
+			if item.Source != 0 && c.peek(key{f, item.Source}) != nil {
+				id = f.Id
+			}
+		}
+	})
+	return id
 }

@@ -49,6 +49,7 @@ func (c *Core) newFolder(stored *entry.Folder, slot uint64) *folder {
 	f := &folder{Folder: stored, vacated: map[uint64]map[string]uint64{}}
 	f.view = tree.Folder{Folder: stored, Slot: slot, Owner: f}
 	f.locks = c.locks.Table(f.shared())
+	c.quarantine.NameFolder(f.Id, f.Name)
 	c.all, c.views, c.byID[f.Id] = append(c.all, f), append(c.views, f.shared()), f
 	return f
 }
@@ -170,6 +171,7 @@ func (c *Core) renameFolder(f *folder, name string) {
 	c.cfg.Kernel.InvalidateName(Root, f.Name)
 	c.mirror.Renamed(f.shared(), f.Name)
 	f.Name = name
+	c.quarantine.NameFolder(f.Id, name)
 	c.cfg.Kernel.InvalidateName(Root, name)
 	c.cfg.Kernel.InvalidateNode(Root)
 	c.noteRelocated(c.get(f.root()), nil)

@@ -237,7 +237,7 @@ func (m *Mirror) clearFound(name string, info fs.FileInfo, want image) error {
 		return errors.Join(m.disk.Remove(name), m.disk.SyncDir(path.Dir(name)))
 	}
 	shown, judged := mountPath(name), verdict.OfFound(verdict.Found{})
-	if _, err := m.quarantine.Move(shown, string(judged)+": it was put on the disk behind the mount, so no write of it was recorded", name); err != nil {
+	if _, err := m.quarantine.In(m.formerOwner(shown)).Move(shown, string(judged)+": it was put on the disk behind the mount, so no write of it was recorded", name); err != nil {
 		return err
 	}
 	m.core.Locked(func() { m.core.NoteStray(shown, want.id != 0) })

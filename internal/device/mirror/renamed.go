@@ -5,6 +5,7 @@ import (
 	"maps"
 	"path"
 	"slices"
+	"strings"
 
 	"vouch/internal/device/tree"
 	"vouch/internal/disk"
@@ -49,4 +50,16 @@ func (m *Mirror) leave(job chore) error {
 		return nil
 	}
 	return m.clearPath(job.path, image{})
+}
+
+// formerOwner returns the folder whose plain copy has yet to leave a path, or zero. The core is not locked.
+func (m *Mirror) formerOwner(shown string) (id uint64) {
+	m.core.Locked(func() {
+		for f, name := range m.shownAs {
+			if strings.HasPrefix(shown, name+"/") {
+				id = f.Id
+			}
+		}
+	})
+	return id
 }

@@ -1,6 +1,6 @@
 // Package purged rids a device of the files that an administrator has purged.
 //
-// A quarantine knows most items by their file's id. The rest are known by their path and time, and
+// A quarantine knows most items by their file's id. The rest are known by their folder, path and time, and
 // plain files that outlive the index by their path and wire.Outline: other work may have had that name.
 package purged
 
@@ -9,6 +9,7 @@ import (
 	"errors"
 	"io/fs"
 	"slices"
+	"strings"
 	"time"
 
 	"vouch/internal/device/database"
@@ -46,21 +47,22 @@ func In(revisions []*wire.Revision) (purges []*wire.Purge) {
 	return purges
 }
 
-// doomed is what a quarantine must lose.
+// doomed is what a quarantine must lose. Its paths are within the folder.
 type doomed struct {
-	files map[uint64]bool
-	paths map[string]bool      // Of files that were still here, so that no later one can have had them.
-	until map[string]time.Time // For other paths.
+	folder uint64
+	files  map[uint64]bool
+	paths  map[string]bool      // Of files that were still here, so that no later one can have had them.
+	until  map[string]time.Time // For other paths.
 }
 
-func newDoomed() doomed {
-	return doomed{map[uint64]bool{}, map[string]bool{}, map[string]time.Time{}}
+func newDoomed(folder uint64) doomed {
+	return doomed{folder, map[uint64]bool{}, map[string]bool{}, map[string]time.Time{}}
 }
 
-func (d doomed) add(f *tree.Folder, p *wire.Purge, isHere bool) {
+func (d doomed) add(p *wire.Purge, isHere bool) {
 	d.files[p.File] = true
 	for _, within := range p.Paths {
-		if path, at := f.Name+"/"+string(within), time.Unix(0, p.TimeNs); isHere {
+		if path, at := string(within), time.Unix(0, p.TimeNs); isHere {
 			d.paths[path] = true
 		} else if at.After(d.until[path]) {
 			d.until[path] = at
@@ -76,9 +78,19 @@ func (d doomed) hasPath(path string, at time.Time) bool {
 // drop takes a database's journals too, since they hold its pages.
 func (p Purger) drop(d doomed) error {
 	return p.Quarantine.DropAll(func(item quarantine.Item) bool {
-		owner, hasOwner := database.Owner(item.Path)
-		return d.files[item.Source] || d.hasPath(item.Path, item.Time) || hasOwner && d.hasPath(owner, item.Time) && p.isJournal(item)
+		_, within, _ := strings.Cut(item.Path, "/")
+		owner, hasOwner := database.Owner(within)
+		return d.files[item.Source] || item.Folder == d.folder &&
+			(d.hasPath(within, item.Time) && !p.isOfLivingFile(item) || hasOwner && d.hasPath(owner, item.Time) && p.isJournal(item))
 	})
+}
+
+// isOfLivingFile reports an item whose file the purge has left, whatever paths the two have both had.
+func (p Purger) isOfLivingFile(item quarantine.Item) (is bool) {
+	p.Core.Locked(func() {
+		is = item.Source != 0 && p.Core.Get(tree.FolderWithID(p.Core, item.Folder).Key(item.Source)).Exists()
+	})
+	return is
 }
 
 func (p Purger) isJournal(item quarantine.Item) bool {
@@ -96,7 +108,7 @@ func (p Purger) Take(folder uint64, purges []*wire.Purge) error {
 	if len(purges) == 0 {
 		return nil
 	}
-	d := newDoomed()
+	d := newDoomed(folder)
 	tree.InChunks(p.Core, purges, func(purge *wire.Purge) {
 		f := tree.FolderWithID(p.Core, folder)
 		if f == nil || purge.File <= wire.RootDirectory {
@@ -104,8 +116,9 @@ func (p Purger) Take(folder uint64, purges []*wire.Purge) error {
 		}
 		e := p.Core.Get(f.Key(purge.File))
 		isHere := e.Entry != nil && e.Kind != wire.Kind_DIRECTORY
-		if d.add(f, purge, isHere); isHere {
-			d.paths[p.Core.Path(e)] = true
+		if d.add(purge, isHere); isHere {
+			_, within, _ := strings.Cut(p.Core.Path(e), "/")
+			d.paths[within] = true
 			p.Core.Drop(e.Key)
 		}
 		if f.Rebuilding {
@@ -135,10 +148,10 @@ func (p Purger) Covers(f *tree.Folder, within string, info fs.FileInfo) bool {
 
 // Rebuilt runs unlocked, once a rebuild has set aside the saves that were in flight.
 func (p Purger) Rebuilt(f *tree.Folder) error {
-	d := newDoomed()
+	d := newDoomed(f.Id)
 	p.Core.Locked(func() {
 		for _, purge := range p.heard(p.Heard.In(f)) {
-			d.add(f, purge, false)
+			d.add(purge, false)
 		}
 	})
 	if len(d.files) == 0 {

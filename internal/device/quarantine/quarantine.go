@@ -1,7 +1,7 @@
 // Package quarantine keeps the bytes that a device set aside, as plain files.
 // Nothing leaves it except through Drop.
 //
-//	quarantine/ID/about.json   what it was, and why it is here
+//	quarantine/ID/about.json   what it was, why it is here, and the sum of its bytes
 //	quarantine/ID/kept.EXT     the bytes
 //	quarantine/ID/unfinished   a copy under way, which is no item yet
 //
@@ -9,6 +9,8 @@
 package quarantine
 
 import (
+	"cmp"
+	"context"
 	"encoding/hex"
 	"encoding/json"
 	"errors"
@@ -45,13 +47,16 @@ var ErrNotFound = errors.New("no such item in quarantine")
 
 // Item is one thing that was set aside.
 type Item struct {
-	ID     string    `json:"id"`
-	Path   string    `json:"path"` // FOLDER/a/b.psd
-	Reason string    `json:"reason"`
-	File   string    `json:"file"` // The absolute path of the kept bytes.
-	Size   int64     `json:"size"`
-	Time   time.Time `json:"time"`
-	Source uint64    `json:"-"` // The id of the file that it came from, or zero.
+	ID       string    `json:"id"`
+	Path     string    `json:"path"` // FOLDER/a/b.psd, by the folder's present name.
+	Reason   string    `json:"reason"`
+	File     string    `json:"file"` // The absolute path of the kept bytes.
+	Size     int64     `json:"size"`
+	Time     time.Time `json:"time"`
+	Source   uint64    `json:"-"` // The id of the file that it came from, or zero.
+	Folder   uint64    `json:"-"` // Likewise, of its folder.
+	Homeless bool      `json:"-"` // The device does not have that folder, so the name in Path may be another's.
+	Sum      Sum       `json:"-"`
 }
 
 type about struct {
@@ -60,31 +65,38 @@ type about struct {
 	Reason  string    `json:"reason"`
 	Time    time.Time `json:"time"`
 	Source  uint64    `json:"source,omitempty"`
+	Folder  *uint64   `json:"folder,omitempty"` // Nil in an item of the sixth release or earlier, until Migrate.
+	Sum     Sum       `json:"sum,omitempty"`
 }
 
 // Store is a device's quarantine. It is safe for concurrent use.
 type Store struct {
 	*shared
-	source uint64
+	folder, source uint64
 }
 
 type shared struct {
 	disk  disk.FS
 	clock clock.Clock
 
-	mu     sync.Mutex
-	random io.Reader
+	mu      sync.Mutex
+	random  io.Reader
+	folders map[uint64]string // Their present names.
 
+	changing   sync.Mutex // Held while an item is changed or dropped.
 	lacksSpare atomic.Bool
 }
 
 // New returns the quarantine of the state directory that state is rooted at.
 func New(state disk.FS, clk clock.Clock, random io.Reader) *Store {
-	return &Store{shared: &shared{disk: state, clock: clk, random: random}}
+	return &Store{shared: &shared{disk: state, clock: clk, random: random, folders: map[uint64]string{}}}
 }
 
 // From returns the same quarantine, but what is added through it has a file's id as its Source.
-func (s *Store) From(file uint64) *Store { return &Store{s.shared, file} }
+func (s *Store) From(file uint64) *Store { return &Store{s.shared, s.folder, file} }
+
+// In is From for a folder. Without it, an item belongs to the folder that its path names as it is added.
+func (s *Store) In(folder uint64) *Store { return &Store{s.shared, folder, s.source} }
 
 // Keep adds an item whose bytes fill writes. It is durable on return.
 func (s *Store) Keep(filePath, reason string, fill func(disk.File) error) (Item, error) {
@@ -93,20 +105,14 @@ func (s *Store) Keep(filePath, reason string, fill func(disk.File) error) (Item,
 
 // KeepWithNote is Keep for a fill that may find something to add to the reason.
 func (s *Store) KeepWithNote(filePath, reason string, fill func(disk.File) (note string, _ error)) (Item, error) {
-	return s.add(filePath, reason, func(kept string) error {
-		var note string
-		unfinished := path.Join(path.Dir(kept), unfinishedName)
-		err := s.write(unfinished, os.O_CREATE, func(file disk.File) (err error) {
-			note, err = fill(file)
+	described := s.about(filePath, reason)
+	return s.add(described, s.disk.Rename, func(dir string) (string, error) {
+		unfinished := path.Join(dir, unfinishedName)
+		return unfinished, s.write(unfinished, os.O_CREATE, func(file disk.File) error {
+			note, err := fill(file)
+			described.Reason += note
 			return err
 		})
-		if err == nil && note != "" {
-			err = s.describe(path.Dir(kept), filePath, reason+note)
-		}
-		if err != nil {
-			return err
-		}
-		return s.disk.Rename(unfinished, kept)
 	})
 }
 
@@ -145,7 +151,7 @@ func (s *Store) Move(filePath, reason, source string) (Item, error) {
 			return Item{}, err
 		}
 	}
-	return s.add(filePath, reason, func(kept string) error { return s.disk.Rename(source, kept) })
+	return s.add(s.about(filePath, reason), s.disk.Rename, func(string) (string, error) { return source, nil })
 }
 
 // syncBytes does what a rename does not. Bytes that the disk refuses are still better moved than left.
@@ -165,17 +171,21 @@ func (s *Store) Amend(id string, fill func(disk.File) error) error {
 	if err != nil {
 		return err
 	}
-	return s.write(kept, 0, fill)
+	if err := s.write(kept, 0, fill); err != nil {
+		return err
+	}
+	return s.sumAgain(context.Background(), id)
 }
 
-func (s *Store) add(filePath, reason string, place func(kept string) error) (Item, error) {
+// add makes an item of the bytes that source names, or first puts in the item's directory.
+func (s *Store) add(described *about, place func(source, kept string) error, source func(dir string) (string, error)) (Item, error) {
 	id, err := s.newID()
 	if err != nil {
 		return Item{}, err
 	}
 	dir := path.Join(root, id)
 	kept := path.Join(dir, keptName)
-	if extension := path.Ext(filePath); len(extension) <= maxExtension && utf8.ValidString(extension) {
+	if extension := path.Ext(string(described.Path)); len(extension) <= maxExtension && utf8.ValidString(extension) {
 		kept += extension
 	}
 	if err := s.mkdir(root); err != nil && !errors.Is(err, fs.ErrExist) {
@@ -184,17 +194,21 @@ func (s *Store) add(filePath, reason string, place func(kept string) error) (Ite
 	if err := s.mkdir(dir); err != nil {
 		return Item{}, err
 	}
-	// The directory is durable before anything moves in, or a power cut could lose both.
-	err = s.withSpare(func() error { return s.describe(dir, filePath, reason) })
-	if err = errors.Join(err, s.disk.SyncDir(dir), s.disk.SyncDir(root), s.disk.SyncDir(".")); err == nil {
-		err = place(kept)
+	from, err := source(dir)
+	if err == nil {
+		described.Sum = s.sumOf(context.Background(), from, described.Reason)
+		// The directory is durable before anything moves in, or a power cut could lose both.
+		err = s.withSpare(func() error { return s.describe(path.Join(dir, aboutName), described) })
+		if err = errors.Join(err, s.disk.SyncDir(dir), s.disk.SyncDir(root), s.disk.SyncDir(".")); err == nil {
+			err = place(from, kept)
+		}
 	}
 	if err != nil {
 		// The source is still where it was. A copy that cannot be removed keeps its description.
 		if err := s.disk.Remove(kept); err == nil || errors.Is(err, fs.ErrNotExist) {
 			_ = s.removeTree(dir)
 		}
-		return Item{}, fmt.Errorf("quarantine %q: %w", filePath, err)
+		return Item{}, fmt.Errorf("quarantine %q: %w", described.Path, err)
 	}
 	if err := s.disk.SyncDir(dir); err != nil {
 		return Item{}, err
@@ -214,10 +228,32 @@ func (s *Store) newID() (string, error) {
 	return hex.EncodeToString(id[:]), err
 }
 
-func (s *Store) describe(dir, filePath, reason string) error {
-	return s.write(path.Join(dir, aboutName), os.O_CREATE|os.O_TRUNC, func(file disk.File) error {
-		return json.NewEncoder(io.NewOffsetWriter(file, 0)).Encode(about{formatVersion, []byte(filePath), reason, s.clock(), s.source})
+func (s *Store) about(filePath, reason string) *about {
+	folder := cmp.Or(s.folder, s.folderOf(filePath))
+	return &about{Version: formatVersion, Path: []byte(filePath), Reason: reason, Time: s.clock(), Source: s.source, Folder: &folder}
+}
+
+func (s *Store) describe(name string, described *about) error {
+	return s.write(name, os.O_CREATE|os.O_TRUNC, func(file disk.File) error {
+		return json.NewEncoder(io.NewOffsetWriter(file, 0)).Encode(described)
 	})
+}
+
+// redescribe replaces an item's description in one step.
+func (s *Store) redescribe(id string, change func(*about)) error {
+	s.changing.Lock()
+	defer s.changing.Unlock()
+	described, err := s.readAbout(id)
+	if err != nil || described.Version != formatVersion {
+		return err
+	}
+	change(&described)
+	dir := path.Join(root, id)
+	next := path.Join(dir, aboutName+".next")
+	if err := s.withSpare(func() error { return s.describe(next, &described) }); err != nil {
+		return err
+	}
+	return errors.Join(s.disk.Rename(next, path.Join(dir, aboutName)), s.disk.SyncDir(dir))
 }
 
 func (s *Store) write(name string, flag int, fill func(disk.File) error) error {
@@ -260,7 +296,14 @@ func (s *Store) Get(id string) (Item, error) {
 	if err != nil || described.Version != formatVersion {
 		described = about{Reason: "its description is unreadable"}
 	}
-	return Item{id, string(described.Path), described.Reason, s.disk.Path(kept), info.Size(), described.Time, described.Source}, nil
+	item := Item{
+		ID: id, Path: string(described.Path), Reason: described.Reason, File: s.disk.Path(kept), Size: info.Size(),
+		Time: described.Time, Source: described.Source, Sum: described.Sum,
+	}
+	if described.Folder != nil {
+		item.Folder = *described.Folder
+	}
+	return s.underPresentName(item), nil
 }
 
 func (s *Store) readAbout(id string) (about, error) {
@@ -304,6 +347,8 @@ func (s *Store) Open(id string) (disk.File, error) {
 
 // Drop deletes an item for good. Only a person asks for this.
 func (s *Store) Drop(id string) error {
+	s.changing.Lock()
+	defer s.changing.Unlock()
 	if _, _, err := s.find(id); err != nil {
 		return err
 	}

@@ -293,7 +293,7 @@ func (r *run) setAside(found *finding) error {
 		}
 	}
 	lost := verdict.OfFound(verdict.Found{RecordGone: true})
-	if _, err := r.cfg.Quarantine.Move(shown, string(lost)+": it matches no revision, and the index that could have explained it was lost", found.name); err != nil {
+	if _, err := r.cfg.Quarantine.In(r.folder.Id).Move(shown, string(lost)+": it matches no revision, and the index that could have explained it was lost", found.name); err != nil {
 		return err
 	}
 	r.core.Locked(func() { r.core.NoteIncident(shown, lost) })

@@ -148,7 +148,7 @@ func (d *discard) keepSave(ctx context.Context, o tree.Op) (err error) {
 		defer version.Close()
 		_, err = version.SetAside(d.reason)
 	} else if target != "" {
-		_, err = d.cfg.Quarantine.KeepLink(path, d.reason, target)
+		_, err = d.cfg.Quarantine.In(o.Key().Folder.Id).KeepLink(path, d.reason, target)
 	}
 	return err
 }
