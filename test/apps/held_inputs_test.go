@@ -89,6 +89,25 @@ func TestAnEmptyStumpComesBackHeldFromAStashThoughItsFileWasRenamed(t *testing.T
 	require.Equal(t, 1, a.Status().Held)
 }
 
+func TestAnEmptyStumpComesBackHeldHoweverItsStashIsApplied(t *testing.T) {
+	need(t, "dash", "git")
+	for name, apply := range map[string]string{
+		"by an alias":      `git -c alias.back='stash pop' back -q`,
+		"by a cherry-pick": `git cherry-pick -n -m1 stash`,
+		"slowly":           `mkdir -p .git/info; echo 'moved filter=slow' >.git/info/attributes; git -c filter.slow.smudge='sleep 1; cat' stash pop -q`,
+	} {
+		t.Run(name, func(t *testing.T) {
+			bed, a, b := pair(t)
+			sh(t, a, `echo good >doc; git init -q; git add .; git commit -qm one`)
+			bed.Sync()
+			sh(t, a, `dash -c 'exit 143' >doc || git stash -q; git mv doc moved; git commit -qm two; `+apply)
+			bed.Sync()
+			require.Equal(t, "moved\ngood", sh(t, b, `ls; cat moved`))
+			require.Equal(t, 1, a.Status().Held)
+		})
+	}
+}
+
 func TestGitMendsAFileThatWasHeldAfterAPatchInItsMiddle(t *testing.T) {
 	need(t, "python3", "git")
 	bed, a, _ := pair(t)

@@ -567,6 +567,7 @@ type Stored struct {
 	Place         *wire.Place            `protobuf:"bytes,71,opt,name=place,proto3" json:"place,omitempty"`                                      // On earlier ones: where it was, if sync has since moved the file with later content.
 	WasShared     bool                   `protobuf:"varint,90,opt,name=was_shared,json=wasShared,proto3" json:"was_shared,omitempty"`            // Everyone had it until it was moved to an ignored place.
 	Check         Check                  `protobuf:"varint,23,opt,name=check,proto3,enum=vouch.entry.Check" json:"check,omitempty"`
+	MadeFromHeld  bool                   `protobuf:"varint,180,opt,name=made_from_held,json=madeFromHeld,proto3" json:"made_from_held,omitempty"` // Only its being ignored keeps it from being held.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -748,6 +749,13 @@ func (x *Stored) GetCheck() Check {
 	return Check_USUAL
 }
 
+func (x *Stored) GetMadeFromHeld() bool {
+	if x != nil {
+		return x.MadeFromHeld
+	}
+	return false
+}
+
 // Agreed is the entry as the servers will see it after the queued ops.
 type Agreed struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -882,14 +890,15 @@ type Draft struct {
 	InPlace       bool     `protobuf:"varint,6,opt,name=in_place,json=inPlace,proto3" json:"in_place,omitempty"` // It changed saved bytes.
 	Held          string   `protobuf:"bytes,8,opt,name=held,proto3" json:"held,omitempty"`                       // Why, once it is held.
 	Recovery      Recovery `protobuf:"varint,50,opt,name=recovery,proto3,enum=vouch.entry.Recovery" json:"recovery,omitempty"`
-	BuiltOn       bool     `protobuf:"varint,51,opt,name=built_on,json=builtOn,proto3" json:"built_on,omitempty"` // It was written to while held, or through several handles, so it may hold finished saves.
-	Appended      bool     `protobuf:"varint,52,opt,name=appended,proto3" json:"appended,omitempty"`              // While held, it was only appended to.
-	Closed        bool     `protobuf:"varint,55,opt,name=closed,proto3" json:"closed,omitempty"`                  // Its writers have closed it, and their fate is awaited.
-	Writer        []byte   `protobuf:"bytes,56,opt,name=writer,proto3" json:"writer,omitempty"`                   // The name of the program that wrote last, if that is known.
-	Unread        bool     `protobuf:"varint,60,opt,name=unread,proto3" json:"unread,omitempty"`                  // It destroys a colleague's content, which its program was not seen to read.
-	Sittings      uint32   `protobuf:"varint,170,opt,name=sittings,proto3" json:"sittings,omitempty"`             // How often programs have come back to write to it while it was held.
-	Unmarked      bool     `protobuf:"varint,57,opt,name=unmarked,proto3" json:"unmarked,omitempty"`              // The close that marked it as finished turned out not to be its end.
-	Misgivings    []string `protobuf:"bytes,23,rep,name=misgivings,proto3" json:"misgivings,omitempty"`           // The reasons to mark it, from before it could come back from a crash as a save.
+	BuiltOn       bool     `protobuf:"varint,51,opt,name=built_on,json=builtOn,proto3" json:"built_on,omitempty"`  // It was written to while held, or through several handles, so it may hold finished saves.
+	Appended      bool     `protobuf:"varint,52,opt,name=appended,proto3" json:"appended,omitempty"`               // While held, it was only appended to.
+	Closed        bool     `protobuf:"varint,55,opt,name=closed,proto3" json:"closed,omitempty"`                   // Its writers have closed it, and their fate is awaited.
+	Writer        []byte   `protobuf:"bytes,56,opt,name=writer,proto3" json:"writer,omitempty"`                    // The name of the program that wrote last, if that is known.
+	Unread        bool     `protobuf:"varint,60,opt,name=unread,proto3" json:"unread,omitempty"`                   // It destroys a colleague's content, which its program was not seen to read.
+	Sittings      uint32   `protobuf:"varint,170,opt,name=sittings,proto3" json:"sittings,omitempty"`              // How often programs have come back to write to it while it was held.
+	Unmarked      bool     `protobuf:"varint,57,opt,name=unmarked,proto3" json:"unmarked,omitempty"`               // The close that marked it as finished turned out not to be its end.
+	Misgivings    []string `protobuf:"bytes,23,rep,name=misgivings,proto3" json:"misgivings,omitempty"`            // The reasons to mark it, from before it could come back from a crash as a save.
+	BegunBy       uint64   `protobuf:"varint,180,opt,name=begun_by,json=begunBy,proto3" json:"begun_by,omitempty"` // When the program that first wrote it started, since the machine did. Zero if that is not known.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1034,6 +1043,13 @@ func (x *Draft) GetMisgivings() []string {
 		return x.Misgivings
 	}
 	return nil
+}
+
+func (x *Draft) GetBegunBy() uint64 {
+	if x != nil {
+		return x.BegunBy
+	}
+	return 0
 }
 
 // Queued is an op that waits for its outcome.
@@ -1423,7 +1439,7 @@ const file_entry_proto_rawDesc = "" +
 	"unsyncedIn\x88\x01\x01\x12,\n" +
 	"\x12by_version_control\x18P \x01(\bR\x10byVersionControl\x121\n" +
 	"\rsettled_doubt\x183 \x01(\v2\f.vouch.DoubtR\fsettledDoubtB\x0e\n" +
-	"\f_unsynced_inJ\x04\b\x14\x10\x15\"\x8e\x05\n" +
+	"\f_unsynced_inJ\x04\b\x14\x10\x15\"\xb5\x05\n" +
 	"\x06Stored\x121\n" +
 	"\n" +
 	"attributes\x18\x01 \x01(\v2\x11.vouch.AttributesR\n" +
@@ -1449,7 +1465,8 @@ const file_entry_proto_rawDesc = "" +
 	"\x05place\x18G \x01(\v2\f.vouch.PlaceR\x05place\x12\x1d\n" +
 	"\n" +
 	"was_shared\x18Z \x01(\bR\twasShared\x12(\n" +
-	"\x05check\x18\x17 \x01(\x0e2\x12.vouch.entry.CheckR\x05check\"D\n" +
+	"\x05check\x18\x17 \x01(\x0e2\x12.vouch.entry.CheckR\x05check\x12%\n" +
+	"\x0emade_from_held\x18\xb4\x01 \x01(\bR\fmadeFromHeld\"D\n" +
 	"\x06Agreed\x12\x16\n" +
 	"\x06parent\x18\x01 \x01(\fR\x06parent\x12\"\n" +
 	"\x05place\x18\x02 \x01(\v2\f.vouch.PlaceR\x05place\"j\n" +
@@ -1457,7 +1474,7 @@ const file_entry_proto_rawDesc = "" +
 	"\x02op\x18\x01 \x01(\fR\x02op\x12\x16\n" +
 	"\x06parent\x18\x02 \x01(\fR\x06parent\x12\x16\n" +
 	"\x06blocks\x18\x03 \x03(\rR\x06blocks\x12 \n" +
-	"\voverwritten\x18\x04 \x01(\bR\voverwritten\"\xd0\x03\n" +
+	"\voverwritten\x18\x04 \x01(\bR\voverwritten\"\xec\x03\n" +
 	"\x05Draft\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x121\n" +
 	"\n" +
@@ -1478,7 +1495,8 @@ const file_entry_proto_rawDesc = "" +
 	"\bunmarked\x189 \x01(\bR\bunmarked\x12\x1e\n" +
 	"\n" +
 	"misgivings\x18\x17 \x03(\tR\n" +
-	"misgivingsJ\x04\b\a\x10\b\"\xcc\x01\n" +
+	"misgivings\x12\x1a\n" +
+	"\bbegun_by\x18\xb4\x01 \x01(\x04R\abegunByJ\x04\b\a\x10\b\"\xcc\x01\n" +
 	"\x06Queued\x12\x19\n" +
 	"\x02op\x18\x01 \x01(\v2\t.vouch.OpR\x02op\x12\x14\n" +
 	"\x05entry\x18\x02 \x01(\x06R\x05entry\x12 \n" +

@@ -132,6 +132,7 @@ func (m *Stored) CloneVT() *Stored {
 	r.Coming = m.Coming
 	r.WasShared = m.WasShared
 	r.Check = m.Check
+	r.MadeFromHeld = m.MadeFromHeld
 	if rhs := m.Attributes; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *model.Attributes }); ok {
 			r.Attributes = vtpb.CloneVT()
@@ -257,6 +258,7 @@ func (m *Draft) CloneVT() *Draft {
 	r.Unread = m.Unread
 	r.Sittings = m.Sittings
 	r.Unmarked = m.Unmarked
+	r.BegunBy = m.BegunBy
 	if rhs := m.Attributes; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *model.Attributes }); ok {
 			r.Attributes = vtpb.CloneVT()
@@ -664,6 +666,9 @@ func (this *Stored) EqualVT(that *Stored) bool {
 	if this.WasShared != that.WasShared {
 		return false
 	}
+	if this.MadeFromHeld != that.MadeFromHeld {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -796,6 +801,9 @@ func (this *Draft) EqualVT(that *Draft) bool {
 		return false
 	}
 	if this.Sittings != that.Sittings {
+		return false
+	}
+	if this.BegunBy != that.BegunBy {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1396,6 +1404,18 @@ func (m *Stored) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.MadeFromHeld {
+		i--
+		if m.MadeFromHeld {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0xb
+		i--
+		dAtA[i] = 0xa0
+	}
 	if m.WasShared {
 		i--
 		if m.WasShared {
@@ -1818,6 +1838,13 @@ func (m *Draft) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.BegunBy != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BegunBy))
+		i--
+		dAtA[i] = 0xb
+		i--
+		dAtA[i] = 0xa0
 	}
 	if m.Sittings != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Sittings))
@@ -2665,6 +2692,9 @@ func (m *Stored) SizeVT() (n int) {
 	if m.WasShared {
 		n += 3
 	}
+	if m.MadeFromHeld {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2788,6 +2818,9 @@ func (m *Draft) SizeVT() (n int) {
 	}
 	if m.Sittings != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Sittings))
+	}
+	if m.BegunBy != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.BegunBy))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4312,6 +4345,26 @@ func (m *Stored) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.WasShared = bool(v != 0)
+		case 180:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MadeFromHeld", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.MadeFromHeld = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5101,6 +5154,25 @@ func (m *Draft) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Sittings |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 180:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BegunBy", wireType)
+			}
+			m.BegunBy = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.BegunBy |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -106,10 +106,7 @@ func (c *Core) accept(n *node) error { return errors.Join(c.lift(n), c.conclude(
 // lift ends what would hold a file again once it is accepted.
 func (c *Core) lift(n *node) (err error) {
 	c.locked(func() {
-		if w := n.work; w != nil {
-			if w.draft != nil && !w.Ending {
-				c.intent.Accept(n)
-			}
+		if n.work != nil {
 			return
 		}
 		if c.journalOf(n, database.Directory.Journal).Needed() {

@@ -17,10 +17,13 @@ func (c *Core) moverByDeletion(p Process) Process {
 
 // awaitsCopier runs as a step's wait would end. If it may not go on, a deletion that is not known to be meant is undone.
 func (c *Core) awaitsCopier(k key, copier Process, mayGoOn bool) bool {
-	outcome := c.intent.Copiers().Judge(finished.ID(copier), k.shared())
-	if outcome == finished.Finished || c.get(k) == nil || c.get(k).Place != nil || !c.couldComeBack(c.get(k)) {
+	switch outcome := c.intent.Copiers().Judge(finished.ID(copier), k.shared()); {
+	case outcome == finished.Finished || c.get(k) == nil || c.get(k).Place != nil || !c.couldComeBack(c.get(k)):
 		return false
-	} else if outcome == finished.Undecided && mayGoOn {
+	case outcome == finished.Undecided && mayGoOn:
+		return true
+	case outcome == finished.Undecided && !c.closed && c.intent.IsVersionControl(copier):
+		c.setTurn(c.get(k), 0) // Its filter may take any time, and it would fail on finding the file back. Other work need not wait.
 		return true
 	}
 	c.undoDeletion(k)

@@ -230,6 +230,7 @@ func (c *Core) saveWork(n *node) {
 
 // endWork takes a node's draft away, and leaves its fate to the caller.
 func (c *Core) endWork(n *node) *content.Draft {
+	c.intent.EndDraft(n)
 	draft, ctime := n.work.draft, n.work.Ctime
 	n.work = nil
 	delete(c.working, n)

@@ -55,9 +55,6 @@ func (c *Core) asideOf(e *file) *entry.Aside {
 
 // dropWork ends a draft that was replaced or deleted.
 func (c *Core) dropWork(n *node) {
-	if n.work.draft != nil {
-		c.intent.DropDraft(n)
-	}
 	aside := c.errands.Promised(n.work.Id)
 	if aside == nil && n.work.HasSaves() && n.orphan == nil {
 		aside = c.asideOf(c.entryOf(n))

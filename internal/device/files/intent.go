@@ -22,7 +22,7 @@ type forIntent struct{ view }
 func (c *Core) newIntent() *intent.Judge {
 	return intent.New(intent.Config{
 		Core: forIntent{view{c}}, Rules: c.rules, Aftermath: c.aftermath, Index: c.index,
-		Tables:    intent.Tables{Views: tree.Table(viewTable), HasRun: tree.Table(hasRunTable), Arrived: tree.Table(arrivedTable), Removed: tree.Table(removedTable)},
+		Tables:    intent.Tables{Views: tree.Table(viewTable), HasRun: tree.Table(hasRunTable), Arrived: tree.Table(arrivedTable), Evidence: tree.Table(evidenceTable)},
 		Homes:     seenfile.Homes{State: c.cfg.Disk, Memory: c.cfg.Outside, Boot: c.cfg.Boot},
 		Processes: c.cfg.Processes, Self: c.cfg.Self, Device: c.cfg.Device, Clock: c.cfg.Clock, Stopwatch: c.cfg.Stopwatch,
 	})
@@ -77,6 +77,11 @@ func (v forIntent) SetIgnored(k tree.Key, ignored bool) {
 		e.Sharing = entry.Sharing_BY_RULES
 	}
 	v.c.save(e)
+}
+
+func (v forIntent) SetMadeFromHeld(k tree.Key) {
+	v.file(k).Saved.MadeFromHeld = true
+	v.c.saveQuietly(v.file(k))
 }
 
 func (v forIntent) InodeOf(k tree.Key) intent.Inode {

@@ -54,7 +54,7 @@ const (
 	withdrawnTable table = 'Y' // folder, op's id: discarded, and the servers have yet to hear of that
 	unbrakedTable  table = 'D' // folder → a restore's number, and the time up to which every stop was then over
 	notedTable     table = 'N' // → the serial of the last waiting.Note
-	removedTable   table = 'S' // → held.Removed, as far as version control may bring it back
+	evidenceTable  table = 'S' // See package evidence.
 	doubtTable     table = 'd' // Set from the loss of an index until every folder is rebuilt; folder: it has caught up
 )
 

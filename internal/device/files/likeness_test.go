@@ -14,13 +14,13 @@ func TestHeldTextThatComesBackChangedIsMarked(t *testing.T) {
 	discard := func(a *member) { require.NoError(a.t, a.Discard("shared/doc")) }
 	for name, c := range map[string]struct {
 		meanwhile func(a *member)
-		isMarked  bool
+		marked    string
 	}{
-		"still held":         {func(*member) {}, true},
-		"held for long":      {func(*member) { time.Sleep(2 * time.Hour) }, true},
-		"discarded":          {discard, true},
-		"discarded long ago": {func(a *member) { discard(a); time.Sleep(2 * time.Hour) }, false},
-		"accepted":           {func(a *member) { require.NoError(a.t, a.Accept("shared/doc")) }, false},
+		"still held":         {func(*member) {}, "upper new"},
+		"held for long":      {func(*member) { time.Sleep(2 * time.Hour) }, "upper new"},
+		"discarded":          {discard, "upper new"},
+		"discarded long ago": {func(a *member) { discard(a); time.Sleep(2 * time.Hour) }, "upper"},
+		"accepted":           {func(a *member) { require.NoError(a.t, a.Accept("shared/doc")) }, ""},
 	} {
 		t.Run(name, func(t *testing.T) {
 			inBubble(t, func(t *testing.T, s *servers) {
@@ -42,7 +42,7 @@ func TestHeldTextThatComesBackChangedIsMarked(t *testing.T) {
 				}
 				a.wait()
 				for _, name := range []string{"upper", "new"} {
-					require.Equal(t, c.isMarked, strings.Contains(s.markOn(name), held.Resembles), name)
+					require.Equal(t, strings.Contains(c.marked, name), strings.Contains(s.markOn(name), held.Resembles), name)
 				}
 				for _, name := range []string{"unread", "whole", "other", "grows"} {
 					require.Empty(t, s.markOn(name), name)

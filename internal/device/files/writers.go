@@ -12,7 +12,6 @@ import (
 	"vouch/internal/clock"
 	"vouch/internal/device/aftermath"
 	"vouch/internal/device/finished"
-	"vouch/internal/device/intent"
 	"vouch/internal/device/report"
 	"vouch/internal/device/timings"
 )
@@ -129,9 +128,7 @@ func (c *Core) decideBefore(mover Process, subjects func() []*node) {
 		nodes = subjects()
 	}
 	for _, h := range awaited {
-		if slices.ContainsFunc(c.intent.HeldLike(h.node), func(like intent.Inode) bool { return slices.Contains(nodes, like.(*node)) }) {
-			nodes = append(nodes, h.node) // It must be compared while its original is there.
-		} else if mover == 0 && h.Use.OutlastsRename() {
+		if mover == 0 && h.Use.OutlastsRename() {
 			nodes = slices.DeleteFunc(nodes, func(n *node) bool { return n == h.node })
 		}
 	}

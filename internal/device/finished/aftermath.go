@@ -85,6 +85,9 @@ func (a *Aftermath) Look(now time.Time) {
 
 const afterwards = "after it was saved, "
 
+// Afterwards words a reason that would have held a save, had it been known in time.
+func Afterwards(reason string) string { return afterwards + reason }
+
 // LateVerdict tells the reasons that would have held a save from those that cannot decide.
 func LateVerdict(reason string) (_ Verdict, isOne bool) {
 	return Verdict{Outcome: Doubtful, Reason: reason}, strings.HasPrefix(reason, afterwards)

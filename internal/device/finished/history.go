@@ -35,8 +35,8 @@ type history struct {
 	stumbled bool // A program that is now forgotten did.
 	missed   bool // A producer that is now forgotten was.
 
-	heldReaders  []ID
-	heldParents  []ID // Of those.
+	heldReaders  ids
+	heldParents  ids  // Of those.
 	hasHeldInput bool // One of those opened, wrote or fed it.
 }
 

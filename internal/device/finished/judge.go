@@ -157,12 +157,17 @@ func (h *history) judge(p *program, save Save) Verdict {
 		return misled
 	case signal != 0:
 		return h.judgeStopped(p, signal, save)
-	case !closedIt && p.status.State == Unknown:
+	case !closedIt && (p.status.State == Unknown || p.status.Missed && h.onlyEmptied(save)):
 		return h.unlessExcused(p, 0, unknown, save)
 	case h.brokeOff(p, save), p.leftStump(save):
 		return h.unlessExcused(p, 0, brokeOff, save)
 	}
 	return Verdict{}
+}
+
+// onlyEmptied reports a file that has lost all its bytes and got none, as when a command fails at once.
+func (h *history) onlyEmptied(save Save) bool {
+	return !h.written && save.shrank() && !h.hasItsOwnEnd(save)
 }
 
 // vouches reports a sign that a file which it has closed is whole, whatever becomes of the program.

@@ -197,6 +197,12 @@ func (u *Use) Writer(id ID) string {
 	return ""
 }
 
+// Command is what the opener was last seen to run.
+func (u *Use) Command() Command { return u.opener().command }
+
+// IsLog reports a file that is meant to be read as it grows, and to end wherever its program does.
+func (u *Use) IsLog(name string) bool { return u.hasItsOwnEnd(Save{Name: name}) }
+
 // KeepsControlFile reports whether Save.HasControlFile matters.
 func (u *Use) KeepsControlFile() bool { return u.opener().command.has(habits.KeepsControlFile) }
 

@@ -40,8 +40,11 @@ func OnlyLooks(name, verb string) bool {
 // ServesFetch reports one that reads a repository for a fetch or a clone.
 func ServesFetch(verb string) bool { return verb == "upload-pack" }
 
+// UnknownVerb is that of a command line which could not be read.
+const UnknownVerb = "?"
+
 // Unstashes reports one that may bring back what an earlier run took away.
-func Unstashes(verb string) bool { return verb == "stash" }
+func Unstashes(verb string) bool { return verb == "stash" || verb == UnknownVerb }
 
 // Cleans reports a command line of version control that deletes what no repository holds.
 func Cleans(words []string) bool {

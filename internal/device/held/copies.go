@@ -3,7 +3,6 @@ package held
 import (
 	"slices"
 
-	"vouch/internal/device/entry"
 	"vouch/internal/device/finished"
 )
 
@@ -28,7 +27,7 @@ type Program struct {
 	Group finished.ID   // A shell at a prompt makes one for each command line.
 	// IsVersionControl hands bytes on to its later runs, as a stash does.
 	IsVersionControl bool
-	Unstashes        bool
+	Unstashes        bool // Or may, since its verb is not known.
 	// Copies is cp or mv. A reader that is one, and has written nothing here, has made a copy outside, which another may bring back.
 	Copies bool
 }
@@ -37,40 +36,4 @@ type Program struct {
 func (p Program) worksWith(other Program) bool {
 	siblings := len(p.Line) > 1 && len(other.Line) > 1 && p.Line[1] == other.Line[1]
 	return p.Group == other.Group && (siblings || slices.Contains(p.Line, other.Line[0]) || slices.Contains(other.Line, p.Line[0]))
-}
-
-const maxReaders = 256
-
-// NoteRead runs when a program opens a draft that is held, and could read it.
-func (r *Record) NoteRead(reader Program) {
-	r.readers = slices.DeleteFunc(r.readers, func(p Program) bool { return p.Line[0] == reader.Line[0] })
-	r.readers = append(r.readers[max(0, len(r.readers)+1-maxReaders):], reader)
-}
-
-// NoteTaken runs if that open keeps the bytes. It reports the first since they changed.
-func (r *Record) NoteTaken() (isFirst bool) {
-	isFirst, r.wasRead = !r.wasRead, true
-	return isFirst
-}
-
-// NoteOutput runs when a program opens a file here for writing.
-func (r *Record) NoteOutput(id finished.ID) {
-	if i := slices.IndexFunc(r.readers, func(p Program) bool { return p.Line[0] == id }); i >= 0 {
-		r.readers[i].Copies = false
-	}
-}
-
-// MayHaveReached reports whether a writer could have got the draft's bytes from it, and not made them afresh.
-// Its own reads count only if it takes them on trust.
-func (r *Record) MayHaveReached(writer Program, trusts bool) bool {
-	return r.StaysHeld() && slices.ContainsFunc(r.readers, func(p Program) bool {
-		return p.worksWith(writer) && (trusts || p.Line[0] != writer.Line[0]) || p.Copies && writer.Copies
-	})
-}
-
-// NoteCopyOf lets the journal that would mend a database mend its copy.
-func (r *Record) NoteCopyOf(original entry.Recovery) {
-	if original == entry.Recovery_NEEDS_JOURNAL {
-		r.Recovery = original
-	}
 }

@@ -22,11 +22,9 @@ const (
 type Record struct {
 	*entry.Draft // Nothing else shares it.
 
-	edited  bool      // In this run of the client.
-	resumed bool      // Held, and since then only appended to, or opened whole by SQLite.
-	wasRead bool      // Since its last edit.
-	readers []Program // The latest, since it was held.
-	saves   Span      // Where finished saves have written since the last copy.
+	edited  bool // In this run of the client.
+	resumed bool // Held, and since then only appended to, or opened whole by SQLite.
+	saves   Span // Where finished saves have written since the last copy.
 	copied  int64
 }
 
@@ -92,7 +90,7 @@ func (r *Record) NoteEdit(e Edit) bool {
 	}
 	r.saves = r.saved(e)
 	r.BuiltOn = r.BuiltOn || r.Held != "" || !e.Continues && r.edited
-	r.edited, r.wasRead = true, false
+	r.edited = true
 	// While it is held, only the program that left it so may finish it.
 	renamed := e.Writer != string(r.Writer) && (r.Held == "" || r.resumed)
 	if renamed {

@@ -1,91 +1,84 @@
 package held
 
 import (
+	"slices"
 	"time"
-
-	"github.com/hashicorp/golang-lru/v2/simplelru"
-
-	"vouch/internal/device/finished"
 )
 
-// Intakes are the programs that have read a held file, and may have closed it before they write what they make of it.
-// That lasts until one has written and turns to its next input, as in a batch, or has idled, as while a person edits.
-type Intakes struct {
-	of *simplelru.LRU[finished.ID, *intake]
-}
+// ReadEarlier is the reason to mark what a program writes once it has idled.
+const ReadEarlier = "its program had read an unfinished file that was held, and may have made it from that"
 
-type intake struct {
+// Intake says that a program has read a held file, and may have closed it before it writes what it makes of it.
+// That lasts until the program has written and turns to its next input, as in a batch.
+type Intake struct {
 	Look
+	Only     uint64   // The inode that it has read, unless it has read several.
+	IsHeld   bool     // One of those is known to be unfinished.
+	Unjudged []uint64 `json:"-"` // The drafts that may yet be.
+
 	hasOutput bool
-	only      uint64 // The inode that it has read, unless it has read several.
 }
 
 // Look is a program at one moment.
 type Look struct {
-	Started uint64 // Tells it from another with its id.
-	At      time.Time
-	CPU     time.Duration
+	Stamp  uint64        // Tells it from another with its id. Zero if that is not known.
+	IsGone bool          `json:"-"`
+	Time   time.Time     `json:"-"`
+	CPU    time.Duration `json:"-"`
 }
 
+// A program has idled if this long has passed, and it has worked for less than one part in busyShare.
 const (
-	maxIntakes = 1024
-	// A program has idled if this long has passed, and it has worked for less than one part in busyShare.
 	idleAfter = 5 * time.Second
 	busyShare = 20
 )
 
-// NewIntakes returns an empty set.
-func NewIntakes() Intakes {
-	of, _ := simplelru.NewLRU[finished.ID, *intake](maxIntakes, nil) // It only fails for a bad size.
-	return Intakes{of}
-}
-
-// Note runs as a program opens a held file to read it.
-func (s Intakes) Note(id finished.ID, inode uint64, now Look) {
-	if in, _ := s.of.Peek(id); in != nil && in.Started == now.Started && in.only != inode {
-		inode = 0
+// With returns the intake, which may be nil, once its program has opened a held file, or else a draft that is yet to be judged.
+func (in *Intake) With(inode, unjudged uint64, now Look) *Intake {
+	next := &Intake{Look: now, Only: inode}
+	if in != nil && in.At(now) != Over {
+		if next.IsHeld, next.Unjudged = in.IsHeld, in.Unjudged; in.Only != inode {
+			next.Only = 0
+		}
+		if unjudged != 0 && in.IsHeld {
+			next.Look = in.Look
+		}
 	}
-	s.of.Add(id, &intake{Look: now, only: inode})
-}
-
-// NoteMending runs as it opens a file that lacks only its end, to write. Having read that one counts for nothing, since the result is checked.
-func (s Intakes) NoteMending(id finished.ID, inode uint64) {
-	if in, _ := s.of.Peek(id); in != nil && in.only == inode {
-		s.of.Remove(id)
+	if next.IsHeld = next.IsHeld || unjudged == 0; unjudged != 0 && !slices.Contains(next.Unjudged, unjudged) {
+		next.Unjudged = append(next.Unjudged, unjudged)
 	}
+	return next
 }
 
-// NoteOtherInput runs as it opens any other.
-func (s Intakes) NoteOtherInput(id finished.ID) {
-	if in, _ := s.of.Peek(id); in != nil && in.hasOutput {
-		s.of.Remove(id)
-	}
-}
-
-// NoteOutput runs as it opens or writes an output, and reports whether Lasts must be asked.
-func (s Intakes) NoteOutput(id finished.ID) bool {
-	in, found := s.of.Peek(id)
-	if found {
+// NoteOutput runs as its program opens or writes an output. It takes nil, as does HasOutput.
+func (in *Intake) NoteOutput() {
+	if in != nil {
 		in.hasOutput = true
 	}
-	return found
 }
 
-// IsFresh is Lasts for a program that may have ended.
-func (s Intakes) IsFresh(id finished.ID, now time.Time) bool {
-	in, found := s.of.Peek(id)
-	return found && now.Sub(in.At) <= idleAfter
-}
+// HasOutput reports whether the program's next input ends it.
+func (in *Intake) HasOutput() bool { return in != nil && in.hasOutput }
 
-// Lasts reports whether what a program writes now is taken to be made from a held file.
-func (s Intakes) Lasts(id finished.ID, now Look) bool {
-	in, found := s.of.Peek(id)
-	if !found {
-		return false
+// Stage is how far a program is from its intake.
+type Stage uint8
+
+const (
+	// Working has what it writes held.
+	Working Stage = iota
+	// Idled may have waited for a person, who knows what they have opened. What it writes is marked.
+	Idled
+	// Over has ended, and what it piped has had the time to be written.
+	Over
+)
+
+// At takes a later look at the program.
+func (in *Intake) At(now Look) Stage {
+	switch passed := now.Time.Sub(in.Time); {
+	case now.Stamp != in.Stamp && now.Stamp != 0 && in.Stamp != 0, now.IsGone && passed > idleAfter:
+		return Over
+	case passed > idleAfter && now.Stamp != 0 && now.CPU-in.CPU < passed/busyShare:
+		return Idled
 	}
-	if passed := now.At.Sub(in.At); now.Started != in.Started || passed > idleAfter && now.CPU-in.CPU < passed/busyShare {
-		s.of.Remove(id)
-		return false
-	}
-	return true
+	return Working
 }

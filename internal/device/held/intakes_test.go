@@ -8,18 +8,16 @@ import (
 )
 
 func TestAnIntakeLastsWhileItsProgramWorksOnIt(t *testing.T) {
-	read := Look{Started: 1, At: time.Unix(1, 0)}
-	for now, want := range map[Look]bool{
-		{1, read.At.Add(time.Second), 0}:           true,
-		{1, read.At.Add(time.Hour), time.Hour / 2}: true,
-		{1, read.At.Add(time.Minute), time.Second}: false,
-		{2, read.At, 0}: false,
+	read := Look{Stamp: 1, Time: time.Unix(1, 0)}
+	for now, want := range map[Look]Stage{
+		{1, false, read.Time.Add(time.Second), 0}:           Working,
+		{1, false, read.Time.Add(time.Hour), time.Hour / 2}: Working,
+		{0, false, read.Time.Add(time.Hour), 0}:             Working,
+		{0, true, read.Time.Add(time.Second), 0}:            Working,
+		{1, false, read.Time.Add(time.Minute), time.Second}: Idled,
+		{0, true, read.Time.Add(time.Minute), 0}:            Over,
+		{2, false, read.Time, 0}:                            Over,
 	} {
-		intakes := NewIntakes()
-		intakes.Note(7, 1, read)
-		intakes.NoteOtherInput(7)
-		require.Equal(t, want, intakes.NoteOutput(7) && intakes.Lasts(7, now), now)
-		intakes.NoteOtherInput(7)
-		require.False(t, intakes.Lasts(7, now), "it has turned to its next input")
+		require.Equal(t, want, (*Intake)(nil).With(1, 0, read).At(now), now)
 	}
 }

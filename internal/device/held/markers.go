@@ -1,12 +1,10 @@
 package held
 
 import (
-	"bytes"
 	"slices"
 	"strings"
 
 	"vouch/internal/device/format"
-	"vouch/internal/device/habits"
 	"vouch/internal/device/seen"
 )
 
@@ -28,10 +26,7 @@ type Hold struct {
 	Name   string
 	Writer *seen.Program
 	Lasts  func() bool
-	Record *Record
-	// File is its name's history, and SizeBefore that of the last save there.
-	File       uint64
-	SizeBefore int64
+	File   uint64 // Its name's history.
 
 	markers []func(reason string, holds bool)
 }
@@ -62,17 +57,6 @@ func (s *Holds) NoteMarker(writer *seen.Program, isScript func(seen.Process) boo
 			}
 		}
 	}
-}
-
-// Misgiving is the reason to mark a save that may be a held file come back changed, if there is one. A second run of its program is not.
-func (s *Holds) Misgiving(file uint64, save *Record, size int64) string {
-	if slices.ContainsFunc(*s, func(h *Hold) bool {
-		isRerun := !habits.PassesBytes.Of(string(save.Writer)) && bytes.Equal(h.Record.Writer, save.Writer)
-		return h.File == file && h.Record != save && h.Record.wasRead && !h.Record.LacksItsEnd() && size < h.SizeBefore && !isRerun
-	}) {
-		return "it is shorter than before, and may be made from the unfinished file that it replaced"
-	}
-	return ""
 }
 
 // NoteSave takes back the marks that a file has caused.

@@ -24,7 +24,10 @@ type Use struct {
 	// committed is one more than the draft's count of changes when a close made it a finished save.
 	committed     uint64
 	outlived      *time.Timer   // Takes back the mark of a close that no release follows.
-	writer        held.Program  // Its opener, once any held file has been read.
+	opened        int64         // By Tick.
+	passed        *held.Intake  // The last that was looked into.
+	inputs        []*Draft      // Those that its programs read before they were judged.
+	idleReader    *seen.Program // One that had read a held file, and idled since.
 	program       *seen.Program // Its opener.
 	byIgnoredName bool
 	consumed      []tree.Key // What its opener has read, and deleted since the release.
@@ -35,7 +38,7 @@ func (j *Judge) Open(h *Handle) {
 	n := h.Inode
 	if h.Writable() || h.Flags&(os.O_TRUNC|os.O_CREATE) != 0 {
 		watch := func(id finished.ID) finished.Watch { return j.cfg.Processes.Watch(Process(id)) }
-		h.Use = &Use{Use: finished.Open(n.Number(), finished.ID(h.Opener), watch, j.cfg.Stopwatch())}
+		h.Use = &Use{Use: finished.Open(n.Number(), finished.ID(h.Opener), watch, j.cfg.Stopwatch()), opened: j.tick()}
 		h.Use.program, h.Use.byIgnoredName = j.Program(h.Opener), j.opensByIgnoredName(h)
 		j.copiers.MovedOn(finished.ID(h.Opener))
 		j.cfg.Aftermath.MovedOn(finished.ID(h.Opener))
@@ -204,7 +207,9 @@ func (j *Judge) End(h *Handle, verdict finished.Verdict, isStopping bool) {
 func (j *Judge) Weigh(h *Handle, verdict finished.Verdict) {
 	w := h.Inode.Draft()
 	w.LastUse = cmp.Or(w.LastUse, h.Use) // It may only have made the file.
-	w.Ended = w.Ended.Worse(verdict).Worse(j.judgeSource(h))
+	if w.Ended = w.Ended.Worse(verdict).Worse(j.judgeSource(h)); h.Use != nil && h.Wrote && h.Use.passed != nil {
+		j.noteInputs(h, j.describeSave(h))
+	}
 	if j.keepConsumed(h); verdict.Outcome != finished.Cut {
 		w.NoteSave(h.written)
 	}
@@ -221,7 +226,7 @@ func (j *Judge) judgeSource(h *Handle) finished.Verdict {
 		return held.Spanned
 	case h.Use.byIgnoredName && countNames(n) > 1 && j.isShared(n):
 		return held.ByIgnoredName
-	case h.Use.IsMadeFromHeld(j.describeSave(h)):
+	case h.Use.IsMadeFromHeld(j.describeSave(h)), slices.ContainsFunc(h.Use.inputs, (*Draft).isUnfinished) && h.Use.FollowsItsInput(j.describeSave(h)):
 		if j.mayLeave(n) {
 			return held.Derived
 		}

@@ -1,115 +1,147 @@
 package intent
 
 import (
-	"bytes"
 	"maps"
-	"sync"
+	"slices"
 
 	"github.com/zeebo/xxh3"
 
-	"vouch/internal/device/content"
 	"vouch/internal/device/entry"
+	"vouch/internal/device/finished"
 	"vouch/internal/device/held"
+	"vouch/internal/device/seen"
 	"vouch/internal/device/tree"
 )
 
-// A save is held if it has the bytes of a held file that its job has read.
+// Each finished draft is compared with the traces of unfinished ones. No edit may be under way, and the core may be unlocked meanwhile.
 
-// DropDraft runs before a draft that was replaced or deleted is thrown away.
-func (j *Judge) DropDraft(n Inode) {
-	j.held.Removed.Note(&n.Draft().Record, n.Orphan() != nil, n.Bytes().Size(), j.sampleOf(n))
-	j.saveRemoved()
-}
-
-// Accept hears that a person vouches for a draft's bytes.
-func (j *Judge) Accept(n Inode) {
-	j.held.Removed.Forget(n.Bytes().Size(), j.sampleOf(n))
-	j.saveRemoved()
-}
-
-func (j *Judge) saveRemoved() {
-	tree.SetRow(j.cfg.Index, j.cfg.Tables.Removed.Key(), j.held.Removed.Encode())
-}
-
-// sampleOf hashes the two ends of a draft, which with its size tell a stump from a whole file. An empty one has only its name.
-func (j *Judge) sampleOf(n Inode) func() uint64 {
-	return sync.OnceValue(func() uint64 {
-		d := n.Bytes()
-		if lost := n.Orphan(); d.Size() == 0 && lost != nil {
-			return xxh3.Hash(lost.Name)
-		} else if d.Size() == 0 {
-			return xxh3.Hash(j.entryOf(n).Place.GetName())
-		}
-		part := min(d.Size(), 4<<20)
-		ends := make([]byte, 2*part)
-		_, _ = d.ReadAt(j.core.LocalContext(), ends[:part], 0) // What has yet to be fetched counts as zeros.
-		_, _ = d.ReadAt(j.core.LocalContext(), ends[part:], d.Size()-part)
-		return xxh3.Hash(ends)
-	})
-}
-
-// mayBeCopy leaves out an empty draft that replaces nothing.
-func (j *Judge) mayBeCopy(n Inode) bool {
-	u := n.Draft().LastUse
-	return u != nil && u.writer.Line != nil && (n.Bytes().Size() > 0 || j.savedSize(n) > 0)
-}
-
-// writerOf takes a draft that may be a copy. Any two empty files are equal, so a copier's is no sign.
-func writerOf(n Inode) held.Program {
-	writer := n.Draft().LastUse.writer
-	writer.Copies = writer.Copies && n.Bytes().Size() > 0
-	return writer
-}
-
-// HeldLike lists the held files that an inode's draft may be a copy of.
-func (j *Judge) HeldLike(n Inode) (like []Inode) {
-	if n.Draft() == nil || !j.mayBeCopy(n) {
-		return nil
+// asSave reads no more of a draft than some trace calls for.
+func (j *Judge) asSave(n Inode) *held.Save {
+	w, source := n.Draft(), j.core.BytesToCheck(n)
+	s := &held.Save{Writing: j.writingOf(n), By: held.Program{Line: []finished.ID{0}}, Now: j.tick()}
+	s.Size = n.Bytes().Size()
+	if u := w.LastUse; u != nil {
+		s.By, s.ChecksItsInput, s.Began = placeOf(u.program, u.Command()), u.ChecksItsInput(), u.opened
+	} else if command := (finished.Command{Name: string(w.Writer)}); keepsHistory(command) { // It has come back from a crash.
+		s.By.IsVersionControl, s.By.Unstashes = true, true
 	}
-	for other, w := range j.readHeld {
-		if other != n && other.Draft() == w && other.Bytes() != nil && other.Bytes().Size() == n.Bytes().Size() && w.MayHaveReached(writerOf(n), !n.Draft().LastUse.ChecksItsInput()) {
-			like = append(like, other)
+	if e := j.entryOf(n); e.Entry != nil {
+		s.IsEdit = w.Author.Edits(j.TargetOf(e))
+	}
+	read := func(isNeeded func(*held.Trace) bool, read func()) {
+		if slices.ContainsFunc(j.ledger.Traces(), isNeeded) {
+			j.whileEnding(w, func() { j.core.Unlocked(read) })
 		}
 	}
-	return like
+	mayEqual := func(t *held.Trace) bool { return s.Sum == 0 && s.Size > 0 && t.MayEqual(s.Print) }
+	read(mayEqual, func() { s.Print = held.PrintOf(source, s.Size) })
+	read(mayEqual, func() { s.Sum = held.SumOf(source, s.Size) })
+	read(func(t *held.Trace) bool { return t.NeedsText(s) }, func() { s.Text = held.LikenessOf(source, s.Size) })
+	j.awaitSums(w, s)
+	return s
 }
 
-// IsCopyOfHeld reports whether a draft has the bytes of a held one. No edit may be under way, and the core may be unlocked meanwhile.
+// awaitSums waits for the traces that a save may equal to have been read to their ends.
+func (j *Judge) awaitSums(w *Draft, s *held.Save) {
+	for t, done := range maps.Clone(j.reviews) {
+		if t.MayEqual(s.Print) {
+			j.whileEnding(w, func() { j.core.Unlocked(done) })
+		}
+	}
+}
+
+// weigh returns the traces that a draft is a copy of, and the reasons to mark it. One that was held is judged by what released it.
+func (j *Judge) weigh(n Inode) (originals []*held.Trace, misgivings []string) {
+	if j.ledger.IsEmpty() || n.Draft().Held != "" {
+		return nil, nil
+	}
+	s := j.asSave(n)
+	for _, t := range j.ledger.Traces() {
+		switch found := t.Weigh(s); {
+		case t.Draft == s.Draft:
+		case found.IsCopy:
+			originals = append(originals, t)
+		case found.Misgiving != "":
+			misgivings = append(misgivings, found.Misgiving)
+		}
+	}
+	return originals, misgivings
+}
+
+// IsCopyOfHeld reports whether a draft would be held as that.
 func (j *Judge) IsCopyOfHeld(n Inode) bool {
-	w, ours := n.Draft(), n.Bytes()
-	if j.mayBeCopy(n) && !w.LastUse.ChecksItsInput() && j.mayLeave(n) && j.held.Removed.TakeBack(writerOf(n), ours.Size(), j.sampleOf(n)) {
-		w.Ended = w.Ended.Worse(held.Copied)
-		return true
+	originals, _ := j.weigh(n)
+	return len(originals) > 0 && j.mayLeave(n)
+}
+
+func (j *Judge) checkTraces(n Inode) {
+	w := n.Draft()
+	originals, misgivings := j.weigh(n)
+	for _, reason := range misgivings {
+		w.Marks.Add(reason)
 	}
-	others := j.HeldLike(n)
-	if len(others) == 0 || !j.mayLeave(n) {
+	if len(originals) == 0 || !j.mayLeave(n) {
+		w.isUnheld = w.isUnheld || len(originals) > 0
+		return
+	}
+	w.Ended = w.Ended.Worse(held.Copied)
+	for _, t := range originals {
+		if t.Recovery == entry.Recovery_NEEDS_JOURNAL { // The journal that would mend a database mends its copy.
+			w.Recovery = t.Recovery
+		}
+		if t.Ended != 0 { // They have brought it back, and only version control can do that again.
+			t.Readers = nil
+			j.ledger.Update(t)
+		}
+	}
+}
+
+// clearTraces hears that a person vouches for a draft's bytes.
+func (j *Judge) clearTraces(n Inode) {
+	if n.Draft().isAccepted = true; j.ledger.IsEmpty() {
+		return
+	}
+	s := j.asSave(n)
+	j.ledger.Clear(func(t *held.Trace) bool { return t.IsClearedBy(s) })
+}
+
+// mayUnstashOver reports version control that deletes a file to which it may bring back an unfinished one.
+func (j *Judge) mayUnstashOver(p *seen.Program, command finished.Command, e tree.File) bool {
+	if !keepsHistory(command) {
 		return false
 	}
-	like := map[*content.Draft]entry.Recovery{}
-	for _, other := range others {
-		like[other.Bytes()] = other.Draft().Recovery
-	}
-	j.whileEnding(w, func() {
-		j.core.Unlocked(func() {
-			maps.DeleteFunc(like, func(other *content.Draft, _ entry.Recovery) bool { return j.differ(ours, other) })
-		})
-	})
-	for _, recovery := range like {
-		w.NoteCopyOf(recovery)
-	}
-	return len(like) > 0
+	s := &held.Save{Writing: held.Writing{File: e.ID, Name: xxh3.Hash(e.Place.Name)}, By: placeOf(p, command)}
+	return slices.ContainsFunc(j.ledger.Traces(), func(t *held.Trace) bool { return t.MayReturnTo(s) })
 }
 
-// differ is false for what cannot be read, as when the original has just been deleted: that is doubt.
-func (j *Judge) differ(a, b *content.Draft) bool {
-	const step = 256 << 10
-	ours, theirs := make([]byte, step), make([]byte, step)
-	for offset := int64(0); offset < a.Size(); offset += step {
-		n, errA := a.ReadAt(j.core.LocalContext(), ours, offset)
-		m, errB := b.ReadAt(j.core.LocalContext(), theirs, offset)
-		if errA == nil && errB == nil && !bytes.Equal(ours[:n], theirs[:m]) {
-			return true
+// noteSources runs once a draft is its inode's last save.
+func (j *Judge) noteSources(n Inode, w *Draft) {
+	for _, e := range j.entriesOf(n) {
+		if w.isUnheld {
+			j.core.SetMadeFromHeld(e.Key)
+		}
+		for _, t := range j.ledger.Traces() {
+			if t.File == e.ID && !t.IsSucceeded {
+				t.IsSucceeded = true
+				j.ledger.Update(t)
+			}
 		}
 	}
-	return false
+	for _, input := range w.inputs {
+		if input.heirs == nil {
+			input.heirs = map[uint64]func(string, bool){}
+		}
+		input.heirs[n.Number()] = j.core.Marker(n)
+	}
+}
+
+// noteInputs runs as a handle that has written ends, if one of its programs had an intake.
+func (j *Judge) noteInputs(h *Handle, save finished.Save) {
+	w, u, e := h.Inode.Draft(), h.Use, j.entryOf(h.Inode)
+	if !u.FollowsItsInput(save) || e.Entry == nil {
+		return
+	}
+	if w.inputs = append(w.inputs, u.inputs...); u.idleReader != nil && !u.idleReader.Edits(j.TargetOf(e)) {
+		w.Marks.Add(held.ReadEarlier)
+	}
 }

@@ -39,7 +39,7 @@ func (j *Judge) IsStillNeeded(p Process, e tree.File) bool {
 	}) {
 		return true
 	}
-	if n.Draft() == nil || !n.Draft().MayHaveReached(j.place(p), true) {
+	if w := n.Draft(); w == nil || !w.StaysHeld() || !j.traceOf(n).WasReadFor(j.place(p)) {
 		return false
 	}
 	for output := range j.core.Drafts() {

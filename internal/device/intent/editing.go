@@ -58,8 +58,8 @@ func (j *Judge) Edit(p Process, h *Handle, change Edit, journals func(held.Edit)
 // noteWrite follows each change but one that empties the file. The kernel sends mapped pages through any of the handles.
 func (j *Judge) noteWrite(p Process, h *Handle, data []byte) {
 	if p != 0 && h.Use != nil {
-		if w := h.Inode.Draft(); w.begunBy == 0 && w.Held == "" {
-			w.begunBy = j.Program(p).Started()
+		if w := h.Inode.Draft(); w.BegunBy == 0 && w.Held == "" {
+			w.BegunBy = j.Program(p).Started()
 		}
 		h.Use.Wrote(finished.ID(p), data)
 		j.passOnIntake(p, h)

@@ -70,6 +70,7 @@ func (h *Handle) Restart() {
 	if h.Wrote, h.written = false, (held.Span{}); h.Use != nil {
 		h.Use.Restart()
 		h.Use.Unmark()
+		h.Use.passed, h.Use.inputs, h.Use.idleReader = nil, nil, nil
 	}
 }
 
@@ -93,11 +94,14 @@ type Draft struct {
 
 	writers       []Process
 	lastWriter    Process
-	begunBy       uint64 // When the program that first wrote it started. Zero if that is not known.
 	refused       []refusedWrite
 	syncedChanges uint64
 	fsyncs        finished.Fsyncs
-	isSealed      bool
+	trace         *held.Trace                                // Nil until a program has read it.
+	printedAt     uint64                                     // One more than Changes when that took its bytes.
+	inputs        []*Draft                                   // Those of its handles' uses.
+	heirs         map[uint64]func(reason string, holds bool) // These mark the saves that were made from it before it was judged, by inode.
+	isAccepted    bool
 	// isRedirection has only been emptied by a shell. It is judged again by the command that writes it.
 	isRedirection bool
 	// isUnheld was made from a held file, and only its being ignored keeps it from being held too.

@@ -89,7 +89,8 @@ func (j *Judge) ClearsItsWay(p Process, e tree.File) bool {
 		return false
 	}
 	watch := j.cfg.Processes.Watch(p)
-	if !habits.ClearsItsWay.Of(watch.Status().Command.Name) || j.Program(p).KnowsFirstHand(j.TargetOf(e)) {
+	command := watch.Status().Command
+	if isCopier := habits.ClearsItsWay.Of(command.Name) && !j.Program(p).KnowsFirstHand(j.TargetOf(e)); !isCopier && !j.mayUnstashOver(j.Program(p), command, e) {
 		watch.Close()
 		return false
 	}

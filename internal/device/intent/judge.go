@@ -38,6 +38,7 @@ type Core interface {
 	// SetOrigin records the colleague's content that a file's save is built on, and when that arrived.
 	SetOrigin(k tree.Key, builtOn seen.Sum, arrivedNs int64)
 	SetIgnored(k tree.Key, ignored bool)
+	SetMadeFromHeld(tree.Key)
 	// UndoDeletion brings a file back, if its deletion has yet to be queued.
 	UndoDeletion(tree.Key)
 	// Marker returns what marks an inode's last save in a later transaction, or takes a reason back.
@@ -60,7 +61,7 @@ type OpenFiles interface {
 }
 
 // Tables are a Judge's in the index.
-type Tables struct{ Views, HasRun, Arrived, Removed tree.Table }
+type Tables struct{ Views, HasRun, Arrived, Evidence tree.Table }
 
 // Config is what a Judge is made of.
 type Config struct {
@@ -96,7 +97,9 @@ type Judge struct {
 
 // New returns a Judge, of which nothing may be asked about programs before Load.
 func New(cfg Config) *Judge {
-	return &Judge{cfg: cfg, core: cfg.Core, rules: cfg.Rules, privacy: newPrivacy(), taint: newTaint(), office: newOffice(), jobs: newJobs(), misled: finished.Errors{}}
+	j := &Judge{cfg: cfg, core: cfg.Core, rules: cfg.Rules, privacy: newPrivacy(), office: newOffice(), jobs: newJobs(), misled: finished.Errors{}}
+	j.taint = j.newTaint()
+	return j
 }
 
 // Program returns the program that a process is.

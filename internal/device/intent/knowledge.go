@@ -5,7 +5,6 @@ import (
 
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 
-	"vouch/internal/device/held"
 	"vouch/internal/device/seen"
 	"vouch/internal/device/seenfile"
 	"vouch/internal/device/tree"
@@ -24,7 +23,6 @@ type knowledge struct {
 
 // Load brings back what the programs that outlived the last run know, and what is remembered of held files.
 func (j *Judge) Load(indexIsInDoubt bool) {
-	j.held.Removed = held.DecodeRemoved(j.cfg.Index.Get(j.cfg.Tables.Removed.Key()))
 	j.knowledge = knowledge{tick: j.newTicker(), births: newLRU[uint64, birth](maxBirths), rereadings: map[*Handle]*seen.Rereading{}}
 	j.seen = seen.NewTable(j.cfg.Processes.Describe, j.tick, j.log)
 	file, entries, whole := seenfile.Open(j.cfg.Homes)
@@ -37,6 +35,7 @@ func (j *Judge) Load(indexIsInDoubt bool) {
 	j.cfg.Index.Put(hasRun, tree.Present)
 	j.seenFile.Rewrite(j.liveEntries())
 	seenfile.RemoveViews(j.cfg.Homes)
+	j.ledger.Load(indexIsInDoubt)
 }
 
 // NoteEarlierRun hears that programs could reach these files before, since the machine started.

@@ -15,11 +15,10 @@ import (
 // vouches for it. No edit may be under way, and the core may be unlocked meanwhile.
 func (j *Judge) Examine(n Inode, accepted bool, isOver func() bool) {
 	w := n.Draft()
-	if isOver() && !accepted && j.IsCopyOfHeld(n) {
-		w.Ended = w.Ended.Worse(held.Copied)
-	}
-	if isOver() {
-		j.checkImprints(n, accepted)
+	if isOver() && accepted {
+		j.clearTraces(n)
+	} else if isOver() {
+		j.checkTraces(n)
 	}
 	if isOver() && accepted {
 		w.Survey, w.Marks = nil, finished.Marks{}
@@ -42,6 +41,7 @@ func (j *Judge) Hold(n Inode, reason string) {
 	if w.Hold(reason); w.LastUse != nil {
 		j.noteHold(n, w.LastUse.program)
 	}
+	j.judgeReaders(n)
 	w.Failure, w.writers, w.Mapped = "", nil, false
 	w.Ended, w.fsyncs = finished.Verdict{}, finished.Fsyncs{}
 }
@@ -56,21 +56,13 @@ func (j *Judge) HoldSave(n Inode, reason string) {
 func (j *Judge) noteHold(n Inode, writer *seen.Program) {
 	lasts := func() bool { return n.Draft() != nil && n.Draft().Held != "" && j.isShared(n) }
 	if e := j.entryOf(n); writer != nil && n.Draft().Held != held.ForJournal {
-		j.held.Holds.Note(held.Hold{
-			Inode: n.Number(), Name: string(e.Place.Name), Writer: writer, Lasts: lasts,
-			Record: &n.Draft().Record, File: e.ID, SizeBefore: int64(e.Saved.GetContent().GetSize()),
-		})
+		j.holds.Note(held.Hold{Inode: n.Number(), Name: string(e.Place.Name), Writer: writer, Lasts: lasts, File: e.ID})
 	}
 }
 
 // Seal runs as a draft becomes a save. It returns when its file was made, for Stored.ArrivedNs, or zero.
 func (j *Judge) Seal(n Inode, w *Draft, content *wire.Content) (bornNs int64) {
-	if w.isSealed = true; w.Truncated || w.Held != "" {
-		j.unheld.Remove(n.Number())
-	}
-	if w.isUnheld && w.Held == "" {
-		j.unheld.Add(n.Number(), struct{}{})
-	}
+	w.isUnheld = w.Held == "" && (w.isUnheld || !w.Truncated && j.savedOf(n).GetMadeFromHeld())
 	j.noteBackup(w.Author, n, content)
 	born, _ := j.births.Peek(n.Number())
 	return born.tick
@@ -82,8 +74,8 @@ func (j *Judge) MarkSave(n Inode, w *Draft) {
 	if len(entries) == 0 {
 		return
 	}
-	w.Marks.Add(j.held.Holds.Misgiving(entries[0].ID, &w.Record, j.savedSize(n)))
-	if j.held.Holds.NoteSave(n.Number(), entries[0].ID); shape.ProvesWhole && !shape.IsComplete {
+	j.noteSources(n, w)
+	if j.holds.NoteSave(n.Number(), entries[0].ID); shape.ProvesWhole && !shape.IsComplete {
 		return
 	}
 	mark, name := j.core.Marker(n), string(entries[0].Place.Name)
@@ -102,7 +94,7 @@ func (j *Judge) MarkSave(n Inode, w *Draft) {
 	save := aftermath.Save{Inode: n.Number(), Writer: w.LastUse.program}
 	if shape.MayBeMarker(name) {
 		save.Mark = mark
-		j.held.Holds.NoteMarker(save.Writer, j.isScript, mark)
+		j.holds.NoteMarker(save.Writer, j.isScript, mark)
 	}
 	j.cfg.Aftermath.NoteSave(save)
 }
@@ -112,7 +104,7 @@ func (j *Judge) HeldLate(n Inode) {
 	writer, markers := j.cfg.Aftermath.Since(n.Number())
 	j.noteHold(n, writer)
 	for _, marker := range markers {
-		j.held.Holds.NoteMarker(marker.Writer, j.isScript, marker.Mark)
+		j.holds.NoteMarker(marker.Writer, j.isScript, marker.Mark)
 	}
 }
 

@@ -7,11 +7,12 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/hashicorp/golang-lru/v2/simplelru"
-
+	"vouch/internal/device/entry"
+	"vouch/internal/device/evidence"
 	"vouch/internal/device/finished"
 	"vouch/internal/device/habits"
 	"vouch/internal/device/held"
+	"vouch/internal/device/seen"
 	"vouch/internal/device/sharing"
 	"vouch/internal/device/tree"
 	"vouch/internal/wire"
@@ -20,36 +21,36 @@ import (
 // A save is held if its program wrote it while reading a held file, or just after.
 
 type taint struct {
-	held held.Memory
+	ledger *evidence.Ledger
+	holds  held.Holds
 	// readHeld are the held drafts that programs have opened to read.
 	readHeld map[Inode]*Draft
-	// unheld has the inodes of ignored saves that were made from a held file.
-	unheld *simplelru.LRU[uint64, struct{}]
+	// reviews are those of the traces whose bytes are yet to be read to their end. Each returns once that is done.
+	reviews map[*held.Trace]func()
 }
 
-func newTaint() taint {
-	return taint{held.Memory{Intakes: held.NewIntakes()}, map[Inode]*Draft{}, newLRU[uint64, struct{}](maxRecent)}
+func (j *Judge) newTaint() taint {
+	cfg := evidence.Config{Host: j.core, Index: j.cfg.Index, Table: j.cfg.Tables.Evidence, Disk: j.cfg.Homes.State, Look: j.look}
+	return taint{ledger: evidence.New(cfg), readHeld: map[Inode]*Draft{}, reviews: map[*held.Trace]func(){}}
 }
 
 // noteHeldInputs runs at each open, and pairs the readers of held files with the files that are open for writing.
 func (j *Judge) noteHeldInputs(h *Handle) {
 	maps.DeleteFunc(j.readHeld, func(n Inode, w *Draft) bool { return n.Draft() != w || w.Held == "" })
 	w, opener := h.Inode.Draft(), finished.ID(h.Opener)
-	if w != nil && w.StaysHeld() && h.Access() != os.O_WRONLY {
+	if w != nil && w.StaysHeld() && h.Access() != os.O_WRONLY && h.Flags&os.O_TRUNC == 0 {
 		j.noteHeldRead(h)
 	} else if h.Use == nil {
-		j.held.Intakes.NoteOtherInput(opener)
-		j.noteIgnoredCopyRead(h)
+		j.noteOtherRead(h)
 	}
-	if w != nil && w.LacksItsEnd() && h.Use != nil && h.Flags&os.O_TRUNC == 0 {
-		j.held.Intakes.NoteMending(opener, h.Inode.Number())
+	// Having read a file that lacks only its end counts for nothing against one who mends it, since the result is checked.
+	if in := j.ledger.Intake(opener); in != nil && in.Only == h.Inode.Number() && w != nil && w.LacksItsEnd() && h.Use != nil && h.Flags&os.O_TRUNC == 0 {
+		j.ledger.EndIntake(opener)
 	}
-	if j.passOnIntake(h.Opener, h); len(j.held.Removed)+len(j.readHeld) > 0 {
-		j.placeWriter(h)
-	}
+	j.passOnIntake(h.Opener, h)
 	for n, w := range j.readHeld {
-		if h.Use != nil {
-			w.NoteOutput(opener)
+		if h.Use != nil && w.trace != nil && w.trace.NoteOutput(opener) {
+			j.ledger.Update(w.trace)
 		}
 		for input := range n.Handles() {
 			j.pairHeldInput(input, h)
@@ -58,12 +59,9 @@ func (j *Judge) noteHeldInputs(h *Handle) {
 }
 
 func (j *Judge) noteHeldRead(h *Handle) {
-	w := h.Inode.Draft()
-	j.readHeld[h.Inode] = w
-	if w.NoteRead(j.place(h.Opener)); h.Flags&os.O_TRUNC == 0 && w.NoteTaken() {
-		j.noteImprint(h.Inode)
-	}
-	j.noteIntake(h)
+	j.readHeld[h.Inode] = h.Inode.Draft()
+	j.noteReader(h.Inode, j.place(h.Opener))
+	j.noteIntake(h, 0)
 	for n := range j.core.Drafts() {
 		for output := range n.Handles() {
 			j.pairHeldInput(h, output)
@@ -71,26 +69,55 @@ func (j *Judge) noteHeldRead(h *Handle) {
 	}
 }
 
-// noteIgnoredCopyRead takes the reader of an ignored file that was made from a held one for a reader of that. So only a copy of the very bytes is held.
+// noteOtherRead takes a file that is not held, but may yet be, or would be if it were not ignored.
+func (j *Judge) noteOtherRead(h *Handle) {
+	if id := finished.ID(h.Opener); j.ledger.Intake(id).HasOutput() {
+		j.ledger.EndIntake(id)
+	}
+	if n := h.Inode; j.mayProveUnfinished(n) && n.Draft().Opener != h.Opener {
+		j.noteReader(n, j.place(h.Opener))
+		j.noteIntake(h, n.Draft().Id)
+	} else if !j.ledger.IsEmpty() && j.savedOf(n).GetMadeFromHeld() {
+		j.noteIgnoredCopyRead(h)
+	}
+}
+
+// noteIgnoredCopyRead has only a copy of the very bytes held, as mayLeave explains.
 func (j *Judge) noteIgnoredCopyRead(h *Handle) {
-	if j.unheld.Contains(h.Inode.Number()) {
-		for _, w := range j.readHeld {
-			w.NoteRead(j.place(h.Opener))
+	command := j.statusOf(h.Opener).Command
+	if habits.PassesBytes.Of(command.Name) {
+		j.ledger.NoteIntake(finished.ID(h.Opener), h.Inode.Number(), 0)
+	}
+	for _, t := range j.ledger.Traces() {
+		if t.Size == j.savedSize(h.Inode) && t.Ended == 0 {
+			t.NoteReader(placeOf(j.Program(h.Opener), command))
+			j.ledger.Update(t)
 		}
 	}
 }
 
-// noteIntake leaves out a program that is older than the held file's writer: it was not started to work on that file.
-func (j *Judge) noteIntake(h *Handle) {
+// mayProveUnfinished leaves out the drafts that are meant to be read: logs, databases and what is only added to.
+func (j *Judge) mayProveUnfinished(n Inode) bool {
+	w := n.Draft()
+	if w == nil || w.Recovery != entry.Recovery_UNRECOVERABLE || !w.Truncated && !w.InPlace && j.savedSize(n) > 0 || !j.mayLeave(n) {
+		return false
+	}
+	return w.LastUse == nil || !w.LastUse.IsLog(string(j.entryOf(n).Place.GetName()))
+}
+
+// noteIntake leaves out a program that is older than the file's writer: it was not started to work on that file.
+func (j *Judge) noteIntake(h *Handle, unjudged uint64) {
 	if h.Use != nil || !j.mayLeave(h.Inode) {
 		return
 	}
-	begunBy := h.Inode.Draft().begunBy
-	if begunBy == 0 && j.cfg.Self != 0 {
-		begunBy = j.Program(j.cfg.Self).Started()
+	w := h.Inode.Draft()
+	begunBy := w.BegunBy
+	if j.cfg.Self != 0 && (begunBy == 0 || w.LastUse == nil) { // The machine may have been started since.
+		self := j.Program(j.cfg.Self).Started()
+		begunBy = min(cmp.Or(begunBy, self), self)
 	}
-	if info, _ := j.cfg.Processes.Describe(h.Opener); info.Started >= begunBy && !info.IsShell && !info.IsVersionControl {
-		j.held.Intakes.Note(finished.ID(h.Opener), h.Inode.Number(), j.look(h.Opener))
+	if info, _ := j.cfg.Processes.Describe(h.Opener); (info.Started >= begunBy || info.Stamp == 0) && !info.IsShell && !info.IsVersionControl {
+		j.ledger.NoteIntake(finished.ID(h.Opener), h.Inode.Number(), unjudged)
 	}
 }
 
@@ -99,19 +126,39 @@ func (j *Judge) passOnIntake(p Process, h *Handle) {
 	if h.Use == nil {
 		return
 	}
-	intakes := j.held.Intakes
-	if id := finished.ID(p); intakes.NoteOutput(id) && !h.Use.HasHeldInput() && intakes.Lasts(id, j.look(p)) {
-		h.Use.NoteHeldInput(id)
-	}
+	j.passOn(finished.ID(p), h)
 	for _, id := range h.Use.Producers() {
-		if intakes.NoteOutput(id) && !h.Use.HasRead(id) && (intakes.IsFresh(id, j.cfg.Stopwatch()) || intakes.Lasts(id, j.look(Process(id)))) {
-			h.Use.NoteHeldInput(id)
+		j.passOn(id, h)
+	}
+}
+
+func (j *Judge) passOn(id finished.ID, h *Handle) {
+	in, u := j.ledger.Intake(id), h.Use
+	if in.NoteOutput(); in == nil || u.HasRead(id) || u.passed == in {
+		return
+	}
+	switch u.passed = in; in.At(j.look(id)) {
+	case held.Over:
+		j.ledger.EndIntake(id)
+	case held.Idled:
+		if in.IsHeld && in.Only != h.Inode.Number() {
+			u.idleReader = j.Program(Process(id))
+		}
+	case held.Working:
+		if in.IsHeld {
+			u.NoteHeldInput(id)
+		}
+		for n := range j.core.Drafts() {
+			if w := n.Draft(); n != h.Inode && slices.Contains(in.Unjudged, w.Id) && !slices.Contains(u.inputs, w) {
+				u.inputs = append(u.inputs, w)
+			}
 		}
 	}
 }
 
-func (j *Judge) look(p Process) held.Look {
-	return held.Look{Started: j.Program(p).Started(), At: j.cfg.Stopwatch(), CPU: j.statusOf(p).CPU}
+func (j *Judge) look(id finished.ID) held.Look {
+	info, alive := j.cfg.Processes.Describe(Process(id))
+	return held.Look{Stamp: info.Stamp, IsGone: !alive, Time: j.cfg.Stopwatch(), CPU: j.statusOf(Process(id)).CPU}
 }
 
 func (j *Judge) pairHeldInput(input, output *Handle) {
@@ -119,7 +166,7 @@ func (j *Judge) pairHeldInput(input, output *Handle) {
 		return
 	}
 	isOutput := func(h *Handle) bool { return h == output }
-	if j.placeWriter(output); input.Writable() || anyOf(j.core.Awaited(), isOutput) || output.Flushed && !output.Use.MayGoOn() {
+	if input.Writable() || anyOf(j.core.Awaited(), isOutput) || output.Flushed && !output.Use.MayGoOn() {
 		return
 	}
 	if input.Flushed { // The release of either may be on its way.
@@ -136,26 +183,28 @@ func (j *Judge) pairHeldInput(input, output *Handle) {
 	}
 }
 
-func (j *Judge) placeWriter(h *Handle) {
-	if h.Use != nil && h.Use.writer.Line == nil {
-		h.Use.writer = j.place(h.Opener)
+func (j *Judge) place(p Process) held.Program { return placeOf(j.Program(p), j.statusOf(p).Command) }
+
+// placeOf goes by the command, since a shell may only just have become that.
+func placeOf(p *seen.Program, command finished.Command) held.Program {
+	const ancestors = 3
+	placed := held.Program{
+		Group: finished.ID(p.Job()), IsVersionControl: keepsHistory(command), Copies: command.Copies(), Unstashes: habits.Unstashes(command.Verb),
 	}
+	for i, process := range p.Lineage().Processes() {
+		if i == 0 || i <= ancestors && process > 1 {
+			placed.Line = append(placed.Line, finished.ID(process))
+		}
+	}
+	return placed
 }
 
-func (j *Judge) place(p Process) held.Program {
-	const ancestors = 3
-	info, _ := j.cfg.Processes.Describe(p)
-	command := j.statusOf(p).Command
-	program := held.Program{
-		Line: []finished.ID{finished.ID(p)}, Group: finished.ID(info.Group),
-		IsVersionControl: info.IsVersionControl, Copies: command.Copies(), Unstashes: habits.Unstashes(command.Verb),
-	}
-	for info.Parent > 1 && len(program.Line) <= ancestors {
-		program.Line = append(program.Line, finished.ID(info.Parent))
-		info, _ = j.cfg.Processes.Describe(info.Parent)
-	}
-	return program
+func keepsHistory(command finished.Command) bool {
+	return (habits.KeepsHistory | habits.IsMercurial).Of(command.Name) || habits.KeepsHistory.Of(command.Executable)
 }
+
+// IsVersionControl asks afresh.
+func (j *Judge) IsVersionControl(p Process) bool { return keepsHistory(j.statusOf(p).Command) }
 
 // mayLeave is true of an ignored file only on its way to another name. One that is held is not
 // reported, so a cache that was made from a held file would hold all its readers' work for good.
@@ -174,7 +223,7 @@ func (j *Judge) isWorkingCopy(e tree.File) bool {
 // MayFreeUnheld reports a rename that could let out an ignored file which was made from a held one:
 // by freeing it, or by making it the next save of a synced one.
 func (j *Judge) MayFreeUnheld(e tree.File, to *wire.Place) bool {
-	if !e.Ignored || j.unheld.Len() == 0 {
+	if !e.Ignored {
 		return false
 	}
 	return j.replacedAt(e.Folder, to).GetAgreed() != nil ||
@@ -182,7 +231,7 @@ func (j *Judge) MayFreeUnheld(e tree.File, to *wire.Place) bool {
 }
 
 // IsUnheld reports such a file.
-func (j *Judge) IsUnheld(e tree.File) bool { return e.Draft == nil && j.unheld.Contains(e.Ino()) }
+func (j *Judge) IsUnheld(e tree.File) bool { return e.Draft == nil && e.Saved.GetMadeFromHeld() }
 
 // replacedAt returns the entry that has a place, or has just left it.
 func (j *Judge) replacedAt(f *tree.Folder, place *wire.Place) tree.File {

@@ -21,6 +21,7 @@ type identity struct {
 	statName string
 	forked   bool
 	command  finished.Command
+	isVague  bool // Its arguments could not be read, as in mid-exec or for lack of descriptors, and are asked for again.
 
 	feeds                      string // The pipe by which it was last found to be a feeder.
 	mergesErrors, closedOutput bool   // Asked only of a feeder.
@@ -41,21 +42,29 @@ func (w *watch) identify(stat threadStat) {
 		_, err := os.Readlink(descriptorPath(w.id, 1))
 		w.closedOutput, w.mergesErrors = errors.Is(err, fs.ErrNotExist), w.mergesErrors || targetOf(w.id, 2) == w.feeds
 	}
-	if stat.name == w.statName && stat.forked == w.forked {
+	if stat.name == w.statName && stat.forked == w.forked && (!w.isVague || stat.exiting) {
 		return
+	}
+	w.isVague = false
+	words := func() []string {
+		words := wordsOf(w.id)
+		w.isVague = len(words) == 1 && words[0] == ""
+		return words
 	}
 	executable, _ := commandOf(w.id)
 	name, _, _ := strings.Cut(stat.name, " ") // The rest is a title that it gave itself.
 	w.statName, w.forked, w.command = stat.name, stat.forked, finished.Command{Name: name, Executable: nameOf(cmp.Or(executable, name))}
 	switch {
 	case habits.IsGit.Of(w.command.Executable):
-		w.command.Verb = habits.Verb(wordsOf(w.id))
+		if w.command.Verb = habits.Verb(words()); w.isVague {
+			w.command.Verb = habits.UnknownVerb
+		}
 	case habits.ReportsProgress.Of(w.command.Executable):
-		w.command.ShowsProgress = strings.Contains(argumentsOf(w.id), "status=progress")
+		w.command.ShowsProgress = slices.Contains(words(), "status=progress")
 	}
 	isUnnamed := habits.Interprets.Of(name) || habits.HidesName.Of(name)
 	if isUnnamed || name != w.command.Executable && (habits.Interprets.Of(w.command.Executable) || w.command.IsShell()) {
-		script, isOwn := finished.ScriptOf(wordsOf(w.id))
+		script, isOwn := finished.ScriptOf(words())
 		if w.command.IsOwn = isOwn && (isUnnamed || script == name); isUnnamed {
 			w.command.Name = cmp.Or(script, w.command.Executable)
 		}

@@ -30,6 +30,9 @@ func (p *Program) Lineage() (l Lineage) {
 // Alone is the lineage of a job that ends with one process.
 func Alone(process Process) Lineage { return Lineage{[]Process{process}, true} }
 
+// Processes returns them all.
+func (l Lineage) Processes() []Process { return l.processes }
+
 // First returns the program itself, or zero.
 func (l Lineage) First() Process {
 	if len(l.processes) == 0 {

@@ -1,0 +1,168 @@
+// Package evidence stores what a device knows against the saves that are yet to be made: the traces of unfinished files, and
+// the programs that have taken them in. Package held has the rules. Neither a count nor a restart drops any of it.
+//
+// Each is a row of JSON in the index, so it is committed with the call that it comes of. Methods need the core locked.
+package evidence
+
+import (
+	"encoding/json"
+	"iter"
+	"slices"
+
+	"vouch/internal/device/finished"
+	"vouch/internal/device/held"
+	"vouch/internal/device/index"
+	"vouch/internal/device/tree"
+	"vouch/internal/disk"
+)
+
+// The first part of a row's key.
+const (
+	traceRows  = 2 // serial → held.Trace
+	intakeRows = 3 // process → held.Intake
+)
+
+// Host is what a Ledger needs of the core, as in package tree.
+type Host interface {
+	Locked(func())
+	Review(func())
+}
+
+// Config is what a Ledger is made of.
+type Config struct {
+	Host  Host
+	Index *index.Index
+	Table tree.Table
+	Disk  disk.FS // The state directory.
+	Look  func(finished.ID) held.Look
+}
+
+// Ledger is one device's.
+type Ledger struct {
+	cfg     Config
+	traces  []*held.Trace // Oldest first.
+	serial  uint64
+	intakes map[finished.ID]*held.Intake
+	pruneAt int
+	spare   spare
+}
+
+// New returns a Ledger that is empty until Load.
+func New(cfg Config) *Ledger { return &Ledger{cfg: cfg, intakes: map[finished.ID]*held.Intake{}} }
+
+// Load brings back what the last run knew.
+func (l *Ledger) Load(indexIsInDoubt bool) {
+	for serial, t := range rows[held.Trace](l, traceRows) {
+		t.Serial, l.serial, l.traces = serial, serial, append(l.traces, t)
+	}
+	if l.importFormat6(); indexIsInDoubt {
+		l.importSpare()
+	}
+	for id, in := range rows[held.Intake](l, intakeRows) {
+		now := l.cfg.Look(finished.ID(id))
+		in.Time, in.CPU, l.intakes[finished.ID(id)] = now.Time, now.CPU, in // Nobody saw whether it idled.
+	}
+	if !l.IsEmpty() {
+		l.renewSpare()
+	}
+}
+
+func rows[T any](l *Ledger, kind uint64) iter.Seq2[uint64, *T] {
+	return func(yield func(uint64, *T) bool) {
+		for key, value := range l.cfg.Index.From(l.cfg.Table.Key(kind), l.cfg.Table.Key(kind)) {
+			row := new(T)
+			_ = json.Unmarshal(value, row) // It passed the index's checksum.
+			if !yield(tree.LastPart(key), row) {
+				return
+			}
+		}
+	}
+}
+
+func (l *Ledger) put(kind, id uint64, row any) {
+	value, _ := json.Marshal(row) // It has no way to fail.
+	tree.SetRow(l.cfg.Index, l.cfg.Table.Key(kind, id), value)
+}
+
+// Traces returns them all. Whoever changes one calls Update.
+func (l *Ledger) Traces() []*held.Trace { return l.traces }
+
+// IsEmpty reports a device on which no unfinished file has been read.
+func (l *Ledger) IsEmpty() bool { return len(l.traces) == 0 }
+
+// Add stores a trace, in the stead of any that its file has left with the same bytes.
+func (l *Ledger) Add(t *held.Trace) {
+	l.Clear(func(old *held.Trace) bool {
+		isSame := old.File == t.File && old.Name == t.Name && old.Writer == t.Writer && old.Equals(t.Print) && (old.IsHarmless || !t.IsHarmless)
+		if isSame {
+			t.IsStashed, t.IsCrowded = t.IsStashed || old.IsStashed, t.IsCrowded || old.IsCrowded
+			for _, reader := range old.Readers {
+				t.NoteReader(reader)
+			}
+		}
+		return isSame
+	})
+	l.serial++
+	t.Serial, l.traces = l.serial, append(l.traces, t)
+	l.Update(t)
+}
+
+// Update does nothing for a trace that is not stored.
+func (l *Ledger) Update(t *held.Trace) {
+	if t.Serial != 0 {
+		l.put(traceRows, t.Serial, t)
+		l.renewSpare()
+	}
+}
+
+// Clear drops the traces whose bytes are known to be good.
+func (l *Ledger) Clear(isGood func(*held.Trace) bool) {
+	l.traces = slices.DeleteFunc(l.traces, func(t *held.Trace) bool {
+		if isGood(t) {
+			l.cfg.Index.Delete(l.cfg.Table.Key(traceRows, t.Serial))
+			l.renewSpare()
+			t.Serial = 0
+		}
+		return t.Serial == 0
+	})
+}
+
+// Intake returns a program's, or nil.
+func (l *Ledger) Intake(id finished.ID) *held.Intake { return l.intakes[id] }
+
+// NoteIntake is as held.Intake.With.
+func (l *Ledger) NoteIntake(id finished.ID, inode, unjudged uint64) {
+	if len(l.intakes) >= l.pruneAt {
+		for id, in := range l.intakes {
+			if in.At(l.cfg.Look(id)) == held.Over {
+				l.EndIntake(id)
+			}
+		}
+		l.pruneAt = 256 + 2*len(l.intakes)
+	}
+	if l.intakes[id] = l.intakes[id].With(inode, unjudged, l.cfg.Look(id)); l.intakes[id].IsHeld {
+		l.put(intakeRows, uint64(id), l.intakes[id])
+	}
+}
+
+// NoteVerdict takes that on a draft which programs had read before.
+func (l *Ledger) NoteVerdict(draft uint64, isUnfinished bool) {
+	for id, in := range l.intakes {
+		i := slices.Index(in.Unjudged, draft)
+		if i < 0 {
+			continue
+		}
+		if in.Unjudged = slices.Delete(in.Unjudged, i, i+1); isUnfinished {
+			in.IsHeld = true
+			l.put(intakeRows, uint64(id), in)
+		} else if !in.IsHeld && len(in.Unjudged) == 0 {
+			l.EndIntake(id)
+		}
+	}
+}
+
+// EndIntake runs when a program has ended, or turned to other work.
+func (l *Ledger) EndIntake(id finished.ID) {
+	delete(l.intakes, id)
+	tree.SetRow(l.cfg.Index, l.cfg.Table.Key(intakeRows, uint64(id)), nil)
+}

@@ -1,0 +1,183 @@
+package held
+
+import (
+	"slices"
+	"time"
+
+	"github.com/zeebo/xxh3"
+
+	"vouch/internal/device/entry"
+	"vouch/internal/device/finished"
+	"vouch/internal/device/habits"
+	"vouch/internal/device/seen"
+)
+
+// The bytes of an unfinished file that any program has read may come back by any way, at any time.
+
+// The reasons to mark a save that may come of one.
+const (
+	MadeAgain = "it has the same bytes as a file that was held"
+	MayBeCopy = "it may be a copy of a file that was held, and the two could not be compared"
+	Shorter   = "it is shorter than before, and may be made from the unfinished file that it replaced"
+)
+
+// Writing is some bytes that a program has put in a file's place. Fields that are exported here, in Trace and in Intake are stored by name.
+type Writing struct {
+	Print
+	Text       Likeness `json:",omitzero"`
+	Draft      uint64
+	Writer     uint64 // See WriterOf.
+	File       uint64
+	Name       uint64   // A sum of it.
+	Before     seen.Sum // The last save there.
+	SizeBefore int64
+}
+
+// WriterOf sums the name of a program that could make the same bytes afresh, and is zero for any other.
+func WriterOf(name []byte) uint64 {
+	if len(name) == 0 || habits.PassesBytes.Of(string(name)) {
+		return 0
+	}
+	return xxh3.Hash(name)
+}
+
+// Trace is all that is known of an unfinished file that a program has read. Only a person's acceptance of its bytes ends it.
+type Trace struct {
+	Writing
+	Serial    uint64         `json:"-"` // Zero unless it is stored.
+	Recovery  entry.Recovery `json:",omitempty"`
+	Readers   []Program      `json:",omitempty"`
+	IsCrowded bool           `json:",omitempty"` // It has had more readers than are listed.
+	IsStashed bool           `json:",omitempty"` // Version control has read it, and hands it on to its later runs.
+	// IsHarmless has bytes that are whole, or judged by their format or journal. Only a copy that its readers make is held.
+	IsHarmless  bool  `json:",omitempty"`
+	Ended       int64 `json:",omitempty"` // When the file stopped having these bytes, in nanoseconds.
+	IsDeleted   bool  `json:",omitempty"`
+	IsSucceeded bool  `json:",omitempty"` // It cannot be why its file's next save is shorter.
+}
+
+const (
+	maxReaders = 64
+	// byChance is the size below which unrelated files are often equal.
+	byChance = 16
+	// lately is how long after its end any save that is like a trace is marked. After that, only one that blindly shortens a file is.
+	lately = int64(time.Hour)
+)
+
+// NoteReader runs when a program opens the file, and could read it.
+func (t *Trace) NoteReader(reader Program) {
+	t.IsStashed = t.IsStashed || reader.IsVersionControl
+	t.Readers = append(slices.DeleteFunc(t.Readers, func(p Program) bool { return p.Line[0] == reader.Line[0] }), reader)
+	if len(t.Readers) > maxReaders {
+		t.Readers, t.IsCrowded = t.Readers[1:], true
+	}
+}
+
+// NoteOutput runs when a program opens a file here for writing, and reports whether that is news.
+func (t *Trace) NoteOutput(id finished.ID) bool {
+	i := slices.IndexFunc(t.Readers, func(p Program) bool { return p.Line[0] == id && p.Copies })
+	if i >= 0 {
+		t.Readers[i].Copies = false
+	}
+	return i >= 0
+}
+
+// WasReadFor reports whether a program or its job has read it.
+func (t *Trace) WasReadFor(p Program) bool {
+	return t.IsCrowded || slices.ContainsFunc(t.Readers, p.worksWith)
+}
+
+// Save is a finished draft, as it is compared with the traces.
+type Save struct {
+	Writing
+	By             Program
+	ChecksItsInput bool // Its program's own reads are no source of it.
+	IsEdit         bool // Its program has read or saved the file.
+	Began, Now     int64
+}
+
+// Finding is what a trace says of a save.
+type Finding struct {
+	IsCopy    bool
+	Misgiving string // The reason to mark one that is not.
+}
+
+// Weigh is the one rule for a save that may come of a held file. What could not be read counts as equal.
+func (t *Trace) Weigh(s *Save) Finding {
+	var found Finding
+	if s.Size == 0 && t.Size == 0 {
+		found = t.weighEmpty(s)
+	} else if t.MayEqual(s.Print) {
+		found = t.weighEqual(s)
+	}
+	switch {
+	case found != Finding{}:
+	case t.NeedsText(s) && s.Text.MayComeOf(t.Text):
+		found.Misgiving = Resembles
+	case t.File == s.File && !t.IsSucceeded && (t.Before == s.Before || s.SizeBefore == 0) && s.Size < t.SizeBefore && !t.isRerun(s):
+		found.Misgiving = Shorter
+	}
+	return found
+}
+
+func (t *Trace) weighEqual(s *Save) Finding {
+	// Ends say nothing of a patch in the middle, which leaves the size as it was.
+	isSure := t.Equals(s.Print) || t.Ends != 0 && t.Ends == s.Ends && t.Size != t.SizeBefore && s.Size != s.SizeBefore
+	switch {
+	case t.reaches(s) && (isSure || t.isRecent(s)), t.IsStashed && s.By.IsVersionControl && (isSure || s.By.Unstashes):
+		return Finding{IsCopy: true}
+	case t.IsHarmless && (!t.IsCrowded || !t.isRecent(s)):
+	case isSure && (t.IsHarmless || s.Size < byChance || t.isRerun(s)):
+		return Finding{Misgiving: MadeAgain}
+	case isSure:
+		return Finding{IsCopy: true}
+	case t.isRecent(s) || s.Size != s.SizeBefore && !s.IsEdit:
+		return Finding{Misgiving: MayBeCopy}
+	}
+	return Finding{}
+}
+
+// weighEmpty goes by files and programs, since any two empty files are equal.
+func (t *Trace) weighEmpty(s *Save) Finding {
+	switch {
+	case t.MayReturnTo(s) && (s.SizeBefore > 0 || t.SizeBefore > 0 && s.By.Unstashes):
+		return Finding{IsCopy: true}
+	case s.SizeBefore == 0:
+	case t.reaches(s) && (t.outlasts(s) || t.isAt(s)):
+		return Finding{IsCopy: true}
+	case t.File == s.File, t.IsStashed && s.By.IsVersionControl && t.Before == s.Before, t.IsCrowded && t.outlasts(s):
+		return Finding{Misgiving: MadeAgain}
+	}
+	return Finding{}
+}
+
+// MayReturnTo reports whether a save's program may bring it back to that file, whatever its bytes. A stash follows a file through any rename.
+func (t *Trace) MayReturnTo(s *Save) bool {
+	return t.IsStashed && s.By.IsVersionControl && (t.isAt(s) || s.By.Unstashes)
+}
+
+// NeedsText reports whether Weigh looks at a save's. It does not at one that lengthens its file, or is from a second run of the same program.
+func (t *Trace) NeedsText(s *Save) bool {
+	if t.Text.Words == 0 || s.Size > 3*t.Size || t.Size > 3*s.Size || t.isRerun(s) || s.By.IsVersionControl {
+		return false
+	}
+	return s.Size < s.SizeBefore && !s.IsEdit || (s.Size < s.SizeBefore || s.SizeBefore == 0) && t.isRecent(s)
+}
+
+// IsClearedBy reports whether a person who accepts a save vouches for these bytes.
+func (t *Trace) IsClearedBy(s *Save) bool {
+	return t.MayEqual(s.Print) && (t.isAt(s) || s.Size > 0 && (t.Equals(s.Print) || t.Sum == 0))
+}
+
+func (t *Trace) isAt(s *Save) bool     { return t.File == s.File || t.Name == s.Name }
+func (t *Trace) isRerun(s *Save) bool  { return s.Writer != 0 && s.Writer == t.Writer }
+func (t *Trace) isRecent(s *Save) bool { return t.Ended == 0 || s.Now-t.Ended <= lately }
+func (t *Trace) outlasts(s *Save) bool { return t.Ended == 0 || s.Began < t.Ended }
+
+// reaches reports whether a save's program could have got the bytes from a reader. After a discard or an overwrite, a job has meant to make them afresh.
+func (t *Trace) reaches(s *Save) bool {
+	return slices.ContainsFunc(t.Readers, func(p Program) bool {
+		isHandedOn := t.IsDeleted && !s.ChecksItsInput || t.outlasts(s) && (!s.ChecksItsInput || p.Line[0] != s.By.Line[0])
+		return isHandedOn && p.worksWith(s.By) || p.Copies && s.By.Copies && s.Size > 0
+	})
+}
