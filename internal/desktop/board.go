@@ -1,6 +1,7 @@
 package desktop
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -25,6 +26,7 @@ func (b *Board) Update(all []report.Problem, now time.Time) (changed []Notice) {
 		p := &b.kinds[kind]
 		standing := slices.DeleteFunc(slices.Clone(all), func(problem report.Problem) bool { return problem.Kind != kind })
 		known := common(p.told, standing)
+		standing = asTold(p.told, standing)
 		if len(standing) == 0 {
 			p.quiet = time.Time{}
 		}
@@ -44,7 +46,8 @@ func (b *Board) Closed(kind report.Kind, now time.Time) {
 	}
 }
 
-// Pressed returns what a button is to settle: the problems that its notice was about, if they still stand as they did.
+// Pressed returns what a button is to settle: the problems that its notice was about, if they are still listed. Each has the tag
+// that it had when it was first shown, so the command refuses one whose file has changed behind the same words.
 func (b *Board) Pressed(kind report.Kind, all []report.Problem) []report.Problem {
 	if kind == report.Unavailable { // A pin is wanted though the device has connected again.
 		return b.kinds[kind].told
@@ -52,11 +55,39 @@ func (b *Board) Pressed(kind report.Kind, all []report.Problem) []report.Problem
 	return common(b.kinds[kind].told, all)
 }
 
-// common returns those of b that a has too.
-func common(a, b []report.Problem) []report.Problem {
-	has := make(map[report.Problem]bool, len(a))
-	for _, problem := range a {
-		has[problem] = true
+// Answered follows a press. Whatever that leaves unsettled is news again.
+func (b *Board) Answered(kind report.Kind) {
+	if kind != report.Unavailable {
+		b.kinds[kind].told = nil
 	}
-	return slices.DeleteFunc(slices.Clone(b), func(problem report.Problem) bool { return !has[problem] })
+}
+
+// common returns those of all that have been told, as they were.
+func common(told, all []report.Problem) []report.Problem {
+	tags := tagsOf(told)
+	return slices.DeleteFunc(asTold(told, all), func(problem report.Problem) bool {
+		_, isTold := tags[untagged(problem)]
+		return !isTold
+	})
+}
+
+func asTold(told, all []report.Problem) []report.Problem {
+	tags, all := tagsOf(told), slices.Clone(all)
+	for i, problem := range all {
+		all[i].Tag = cmp.Or(tags[untagged(problem)], problem.Tag)
+	}
+	return all
+}
+
+func tagsOf(problems []report.Problem) map[report.Problem]string {
+	tags := make(map[report.Problem]string, len(problems))
+	for _, problem := range problems {
+		tags[untagged(problem)] = problem.Tag
+	}
+	return tags
+}
+
+func untagged(problem report.Problem) report.Problem {
+	problem.Tag = ""
+	return problem
 }

@@ -154,6 +154,7 @@ func (n *notifier) hear(ctx context.Context, signal *dbus.Signal) {
 				n.work.Go(func() { n.press(ctx, board, kind, button) })
 			}
 		}
+		n.board.Answered(kind)
 	}
 }
 

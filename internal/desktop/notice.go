@@ -90,16 +90,30 @@ func (n Notice) Buttons() []Button {
 
 // Commands returns the arguments of each run of vouch that settles some problems.
 func (b Button) Commands(mount string, problems []report.Problem) (commands [][]string) {
-	var paths []string
-	for _, p := range problems {
-		if path := filepath.Join(mount, p.Path); b.Label != undo {
-			paths = append(paths, path)
-		} else if p.Before != "" {
-			commands = append(commands, slices.Concat(b.command, []string{"--revision", p.Before, path}))
+	if b.Label == undo {
+		for _, p := range problems {
+			if p.Before != "" {
+				commands = append(commands, slices.Concat(b.command, []string{"--revision", p.Before}, naming(mount, p)))
+			}
 		}
+		return commands
 	}
-	for some := range slices.Chunk(paths, pathsPerCommand) {
-		commands = append(commands, slices.Concat(b.command, some))
+	for some := range slices.Chunk(problems, pathsPerCommand) {
+		commands = append(commands, slices.Concat(b.command, naming(mount, some...)))
 	}
 	return commands
+}
+
+// naming returns the arguments that name some problems' files, as they were shown.
+func naming(mount string, problems ...report.Problem) (arguments []string) {
+	var tags []string
+	for _, p := range problems {
+		if arguments = append(arguments, filepath.Join(mount, p.Path)); p.Tag != "" {
+			tags = append(tags, p.Tag)
+		}
+	}
+	if tags != nil {
+		arguments = append(arguments, "--if="+strings.Join(tags, ","))
+	}
+	return arguments
 }

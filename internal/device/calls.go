@@ -16,6 +16,12 @@ import (
 // RevisionRequest names one revision of a path.
 type RevisionRequest struct{ Path, Revision string }
 
+// UndoRequest names a marked save, and the revision that undoes it.
+type UndoRequest struct {
+	report.Named
+	Revision string
+}
+
 // What commands ask of a running device. Paths start with the folder's name.
 const (
 	CallWait        local.Call[local.None, local.None]        = "wait"
@@ -33,6 +39,10 @@ const (
 	CallPlanRewind  local.Call[RewindRequest, Plan]           = "preview rewind"
 	CallRewind      local.Call[Plan, rewind.Report]           = "apply rewind"
 	CallAccept      local.Call[string, local.None]            = "accept"
+	CallAcceptMarks local.Call[string, local.None]            = "accept marks"
+	CallAcceptIf    local.Call[report.Named, local.None]      = "accept if"
+	CallDiscardIf   local.Call[report.Named, local.None]      = "discard if"
+	CallRestoreIf   local.Call[UndoRequest, local.None]       = "restore if"
 	CallRemovable   local.Call[string, local.None]            = "removable"
 	CallScrub       local.Call[local.None, report.Scrub]      = "scrub"
 	CallPin         local.Call[string, local.None]            = "pin"
@@ -123,6 +133,12 @@ func (d *Device) calls() local.Mux {
 	order(d, mux, CallAccept, func(ctx context.Context, path string, _ *local.Stream) error {
 		d.core.AskForStores(path)
 		return d.settled(ctx, func() error { return d.core.Accept(path) })
+	})
+	order(d, mux, CallAcceptMarks, func(_ context.Context, path string, _ *local.Stream) error { return d.core.AcceptMarks(path) })
+	order(d, mux, CallAcceptIf, func(_ context.Context, named report.Named, _ *local.Stream) error { return d.core.AcceptIf(named) })
+	order(d, mux, CallDiscardIf, func(_ context.Context, named report.Named, _ *local.Stream) error { return d.core.DiscardIf(named) })
+	order(d, mux, CallRestoreIf, func(ctx context.Context, r UndoRequest, _ *local.Stream) error {
+		return d.restore(ctx, r.Named, r.Revision)
 	})
 	order(d, mux, CallRemovable, func(_ context.Context, path string, _ *local.Stream) error { return d.core.Removable(path) })
 	order(d, mux, CallPin, func(ctx context.Context, path string, s *local.Stream) error {

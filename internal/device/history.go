@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"vouch/internal/device/report"
+	"vouch/internal/device/status"
 	"vouch/internal/link"
 	"vouch/internal/rewind"
 	"vouch/internal/wire"
@@ -104,6 +105,12 @@ func (d *Device) Cat(ctx context.Context, path, id string, w io.Writer, progress
 
 // Restore saves a revision's content as the file's newest, and returns once it can be read here.
 func (d *Device) Restore(ctx context.Context, path, id string) error {
+	return d.restore(ctx, report.Named{Path: path}, id)
+}
+
+// restore with tags undoes only the marked save that one of them names.
+func (d *Device) restore(ctx context.Context, named report.Named, id string) error {
+	path := named.Path
 	at, revision, err := d.revisionOf(ctx, path, id)
 	if err != nil {
 		return err
@@ -121,6 +128,9 @@ func (d *Device) Restore(ctx context.Context, path, id string) error {
 		return fmt.Errorf("%s is now a directory: move it away first, or use `vouch cat`", path)
 	}
 	newest, err := d.headAt(ctx, at, revision)
+	if err == nil && named.If != nil {
+		err = named.Check(status.DoubtTag(newest.File, newest.Content, newest.Doubt))
+	}
 	if err != nil {
 		return err
 	}

@@ -18,8 +18,12 @@ func (d *Device) matters() []report.Problem {
 		return all
 	}
 	for _, c := range d.core.Conflicts() {
+		message := "a colleague's save has kept the name"
+		if c.IsOvertaken {
+			message += ", and it has been saved again since"
+		}
 		if c.Own && c.Original != "" {
-			all = append(all, report.Problem{Kind: report.InConflict, Path: c.Path, Message: "a colleague's save has kept the name. The one that you give up stays in the history"})
+			all = append(all, report.Problem{Kind: report.InConflict, Path: c.Path, Message: message + ". The one that you give up stays in the history", Tag: c.Tag})
 		}
 	}
 	return all

@@ -9,9 +9,9 @@ import (
 )
 
 func TestAColleaguesChoiceOfNameIsNoCommand(t *testing.T) {
-	advice := Advice(&wire.Doubt{Reason: "it is cut", Before: make([]byte, wire.IDSize)}, "shared/$(rm a) b")
-	require.Contains(t, advice, "`vouch restore 'shared/$(rm a) b' --revision 000000000000`")
-	require.Contains(t, advice, "`vouch accept 'shared/$(rm a) b'`")
+	advice := Advice(&wire.Doubt{Reason: "it is cut", Before: make([]byte, wire.IDSize)}, "shared/$(rm a) b", "ab12")
+	require.Contains(t, advice, "`vouch restore 'shared/$(rm a) b' --revision 000000000000 --if ab12`")
+	require.Contains(t, advice, "`vouch accept 'shared/$(rm a) b' --if ab12`")
 }
 
 func TestEachReasonIsGivenOnce(t *testing.T) {

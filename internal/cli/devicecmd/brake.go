@@ -11,6 +11,7 @@ import (
 
 	"vouch/internal/cli/cliutil"
 	"vouch/internal/device"
+	"vouch/internal/device/report"
 )
 
 func approveCommand() *cobra.Command {
@@ -50,8 +51,13 @@ under the path, or all in the folder once nothing there is braked. The brake is 
 		Args:    cobra.MinimumNArgs(1),
 	}
 	undo := cmd.Flags().Bool("undo", false, "also undo what got past the brake, without asking")
-	stopped := false
+	tags, stopped := ifFlag(cmd), false
+	cmd.MarkFlagsMutuallyExclusive("if", "undo")
 	discard := eachTree(func(cmd *cobra.Command, at target) error {
+		if tags() != nil {
+			_, err := ask(cmd, at.state, device.CallDiscardIf, report.Named{Path: at.path, If: tags()})
+			return err
+		}
 		decision, err := ask(cmd, at.state, device.CallDiscard, at.path)
 		if decision.Discarded > 0 {
 			tell(cmd, "Discarded the waiting changes to %s. What they saved is in quarantine.", count(decision.Discarded, "file"))

@@ -49,7 +49,7 @@ The other side stays in the history. To keep both, rename the copy.`,
 		Example: "  vouch conflicts resolve cover.psd --keep original\n  vouch conflicts resolve renders --keep copy\n  vouch conflicts resolve 'cover (conflict from dev2 2027-01-05 1412).psd' --keep copy",
 		Args:    cobra.MinimumNArgs(1),
 	}
-	sides := []string{"original", "copy"}
+	sides, tags := []string{"original", "copy"}, ifFlag(cmd)
 	keep := cmd.Flags().String("keep", "", "the `side` that takes the original's name: original or copy")
 	_ = cmd.RegisterFlagCompletionFunc("keep", cobra.FixedCompletions(sides, cobra.ShellCompDirectiveNoFileComp))
 	cmd.PreRunE = func(*cobra.Command, []string) error {
@@ -66,6 +66,13 @@ The other side stays in the history. To keep both, rename the copy.`,
 		conflicts = conflictsAt(conflicts, at.path)
 		if len(conflicts) == 0 {
 			return fmt.Errorf("%s is not part of a conflict, and holds none", at.mounted(at.path))
+		}
+		if tags() != nil {
+			named := report.Named{Path: at.path, If: tags()}
+			isOther := func(c report.Conflict) bool { return c.Path != at.path || named.Check(c.Tag) != nil }
+			if conflicts = slices.DeleteFunc(conflicts, isOther); len(conflicts) == 0 {
+				return named.Check("")
+			}
 		}
 		return resolveAllOf(cmd, at, conflicts, *keep == "copy")
 	})

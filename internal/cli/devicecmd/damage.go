@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -14,13 +15,37 @@ import (
 )
 
 func acceptCommand() *cobra.Command {
-	return &cobra.Command{
+	cmd := &cobra.Command{
 		Use:     "accept PATH...",
 		Short:   "Publish a held, still-open or once-ignored file as it stands, or all in a directory",
 		Long:    "Publish a held, still-open or once-ignored file as it stands, or settle the doubt on one. For a directory, do so for all in it that `vouch status` lists.",
 		Example: "  vouch accept render.mov",
 		Args:    cobra.MinimumNArgs(1),
-		RunE:    eachPath(calling(device.CallAccept)),
+	}
+	tags, marks := ifFlag(cmd), cmd.Flags().Bool("marks", false, "only settle marks of doubt and notices, and publish nothing")
+	cmd.MarkFlagsMutuallyExclusive("if", "marks")
+	cmd.RunE = eachPath(func(cmd *cobra.Command, at target) (err error) {
+		switch {
+		case tags() != nil:
+			_, err = ask(cmd, at.state, device.CallAcceptIf, report.Named{Path: at.path, If: tags()})
+		case *marks:
+			_, err = ask(cmd, at.state, device.CallAcceptMarks, at.path)
+		default:
+			_, err = ask(cmd, at.state, device.CallAccept, at.path)
+		}
+		return err
+	})
+	return cmd
+}
+
+// ifFlag gives nil only without the flag, so that an empty one fits nothing.
+func ifFlag(cmd *cobra.Command) func() []string {
+	tags := cmd.Flags().String("if", "", "act only on what still has one of these `tags`, which vouch status and the buttons give")
+	return func() []string {
+		if !cmd.Flags().Changed("if") {
+			return nil
+		}
+		return strings.Split(*tags, ",")
 	}
 }
 

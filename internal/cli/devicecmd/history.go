@@ -14,6 +14,7 @@ import (
 
 	"vouch/internal/cli/cliutil"
 	"vouch/internal/device"
+	"vouch/internal/device/report"
 	"vouch/internal/rewind"
 	"vouch/internal/wire"
 )
@@ -131,9 +132,15 @@ bring back a deleted file or directory as it was just before the deletion.`,
 			return cobra.MinimumNArgs(1)(cmd, args)
 		},
 	}
-	revision := revisionFlag(cmd)
+	revision, tags := revisionFlag(cmd), ifFlag(cmd)
 	cmd.RunE = eachPath(func(cmd *cobra.Command, at target) error {
-		if cmd.Flags().Changed("revision") {
+		switch hasRevision := cmd.Flags().Changed("revision"); {
+		case tags() != nil && !hasRevision:
+			return cliutil.Usagef("--if needs --revision: copy the command from `vouch status`")
+		case tags() != nil:
+			_, err := ask(cmd, at.state, device.CallRestoreIf, device.UndoRequest{Named: report.Named{Path: at.path, If: tags()}, Revision: *revision})
+			return err
+		case hasRevision:
 			_, err := ask(cmd, at.state, device.CallRestore, device.RevisionRequest{Path: at.path, Revision: *revision})
 			return err
 		}

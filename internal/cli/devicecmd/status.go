@@ -198,7 +198,7 @@ func printStatus(out io.Writer, s device.Status, activity string) {
 		{"open", s.Open, "still being written"},
 		{"held", s.Held, "not uploaded: see `vouch accept` and `vouch discard`"},
 		{"braked", s.Braked, "not uploaded: see `vouch approve` and `vouch discard`"},
-		{"doubted", s.Doubted, "shared, but may be wrong: see `vouch restore`, and `vouch accept`, which also takes a directory"},
+		{"doubted", s.Doubted, "shared, but may be wrong: see `vouch restore`, and `vouch accept --marks`, which also takes a directory"},
 		{"unshared", s.Unshared, "once ignored, so only here: see `vouch accept`"},
 		{"conflicts", s.Conflicts, "see `vouch conflicts`"},
 		{"quarantined", s.Quarantined, "see `vouch quarantine list`"},

@@ -59,7 +59,7 @@ func TestOnlyItsLoserIsToldOfAnUnreadOverwrite(t *testing.T) {
 				b.start()
 				require.Equal(t, 1, b.Status().Doubted)
 				require.Len(t, b.Status().Problems, 1)
-				require.Contains(t, b.Status().Problems[0].Message, fmt.Sprintf("`vouch restore shared/d/doc --revision %.6x`", s.revisions()[1].Id))
+				require.Contains(t, b.Status().Problems[0].Message, fmt.Sprintf("`vouch restore shared/d/doc --revision %.6x --if ", s.revisions()[1].Id))
 			})
 		})
 	}

@@ -102,7 +102,7 @@ func (c *Core) hidesLostPush(p Process, n *node) bool {
 	for _, found := range c.status.ConflictCopies(ref.folder.shared()) {
 		copied := c.own(found)
 		lost := !isPacked && copied.ConflictOf == ref.id || isPacked && strings.HasPrefix(c.path(copied), repository+"/refs/heads/")
-		if lost && (copied.Remote == nil || c.workOn(copied.key).Seq != 0) { // The index keeps no author for a settled file.
+		if lost && c.status.IsOwnCopy(found) {
 			if !slices.Contains(c.notices, report.Problem{Path: c.path(copied), Message: lostPush}) {
 				c.notify(c.path(copied), lostPush)
 			}

@@ -49,7 +49,7 @@ func TestALateMarkReachesAColleagueWhoHasSavedOnTop(t *testing.T) {
 			}
 			for _, m := range []*member{a, b} {
 				require.Equal(t, 1, m.Status().Doubted, meanwhile)
-				require.Contains(t, m.Status().Problems[0].Message, fmt.Sprintf("`vouch restore shared/doc --revision %.6x`", s.revisions()[0].Id))
+				require.Contains(t, m.Status().Problems[0].Message, fmt.Sprintf("`vouch restore shared/doc --revision %.6x --if ", s.revisions()[0].Id))
 			}
 		})
 	}
@@ -67,7 +67,7 @@ func TestAMarkWaitsForItsShardToBeUpgraded(t *testing.T) {
 		a.connect()
 		time.Sleep(2 * time.Minute)
 		require.Equal(t, 1, b.Status().Doubted)
-		require.Contains(t, b.Status().Problems[0].Message, fmt.Sprintf("--revision %.6x`", s.revisions()[1].Id))
+		require.Contains(t, b.Status().Problems[0].Message, fmt.Sprintf("--revision %.6x --if ", s.revisions()[1].Id))
 		require.NoError(t, b.Accept("shared/d/doc"))
 		time.Sleep(time.Hour)
 		require.Zero(t, b.Status().Doubted)

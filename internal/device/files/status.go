@@ -34,6 +34,10 @@ func (v forStatus) IsBeingWritten(k tree.Key) bool {
 	return n != nil && n.beingWritten()
 }
 
+func (v forStatus) HasWritten(k tree.Key) bool {
+	return v.c.workOn(ownKey(k)).Wrote(v.file(k).Remote.GetContent())
+}
+
 func (v forStatus) IsBehind(k tree.Key) bool {
 	_, behind := v.c.incoming[ownKey(k)]
 	return behind
@@ -95,6 +99,14 @@ func (c *Core) Status() report.Status {
 		s.AddHeld(c.path(e), "it is only on this device, because %s. Move or delete it, or run `vouch accept` to try again", e.Refused)
 	}
 	s.Problems = append([]report.Problem{}, s.Problems...)
+	for i, problem := range s.Problems {
+		if problem.Kind != report.Held {
+			continue
+		}
+		if e, err := (view{c}).Lookup(problem.Path); err == nil {
+			s.Problems[i].Tag = c.heldTag(c.own(e))
+		}
+	}
 	for _, problems := range [][]report.Problem{s.Problems, s.Unsynced} {
 		slices.SortFunc(problems, func(a, b report.Problem) int {
 			return cmp.Or(strings.Compare(a.Path, b.Path), strings.Compare(a.Message, b.Message))

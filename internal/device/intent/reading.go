@@ -131,4 +131,7 @@ func (j *Judge) takeIn(program *seen.Program, e tree.File) {
 		drafter = w.Author
 	}
 	program.TakeIn(entry.VersionOf(e.Saved).Content, drafter, e.ConflictOf)
+	if e.ConflictOf != 0 && j.core.IsOvertaken(e) {
+		program.Overlook(j.TargetOf(j.core.Get(e.Folder.Key(e.ConflictOf))))
+	}
 }

@@ -49,6 +49,7 @@ type Problem struct {
 	Aside   bool   `json:"-"` // It is about bytes in quarantine, which hold nothing up.
 	Kind    Kind   `json:"-"`
 	Before  string `json:"-"` // The revision that a doubted one replaced, if any.
+	Tag     string `json:"-"` // See TagOf.
 }
 
 // FileInfo ties a path to its history.
@@ -71,9 +72,11 @@ type Occupant struct {
 
 // Conflict is a conflict copy.
 type Conflict struct {
-	Path     string `json:"path"`
-	Original string `json:"original"` // Empty if the file that it lost to is gone.
-	Own      bool   `json:"-"`        // It was saved on this device.
+	Path        string `json:"path"`
+	Original    string `json:"original"` // Empty if the file that it lost to is gone.
+	Own         bool   `json:"-"`        // It was saved on this device.
+	IsOvertaken bool   `json:"-"`        // A colleague has saved the original again since.
+	Tag         string `json:"-"`        // See TagOf.
 }
 
 // Progress hears how many of the total bytes are done. It may be nil.

@@ -111,6 +111,9 @@ func (w Work) Deleting(op *wire.Op, head uint64, timeNs int64) Work {
 	return w.After(nil, r)
 }
 
+// Wrote reports whether some content is what this device last saved in the file.
+func (w Work) Wrote(content *wire.Content) bool { return w.Content == sum(content) }
+
 // Took reports whether this device last put the file at a place.
 func (w Work) Took(place *wire.Place) bool { return w.Place == sum(place) }
 

@@ -54,9 +54,9 @@ func (b *Book) reportLate(s *report.Status, f *tree.Folder) {
 			over = append(over, tree.LastPart(row))
 		} else if count++; count <= MaxListed {
 			s.Add(b.core.Path(e), "a rule matches it, but it had left already, so others have it and it goes on syncing. If it is private, copy it out, change any secret in it, "+
-				"and have an administrator run `vouch admin purge %s --yes`. If not, `vouch accept` ends this notice", shellword.Quote(b.core.Path(e)))
+				"and have an administrator run `vouch admin purge %s --yes`. If not, `vouch accept --marks` ends this notice", shellword.Quote(b.core.Path(e)))
 		} else {
-			s.Add(f.Name, "more files had left before a rule matched them. `vouch accept` on a directory ends the notices of those in it")
+			s.Add(f.Name, "more files had left before a rule matched them. `vouch accept --marks` on a directory ends the notices of those in it")
 			break
 		}
 	}

@@ -30,6 +30,7 @@ type Program struct {
 	isNamed       bool             // Its command line has been read.
 	input         saver            // Of the file that it has last taken in, until its next save.
 	chosen        uint64           // The file whose conflict copy it last took in.
+	isBlind       bool             // See Program.Overlook.
 	source        *Program         // The reader that its latest change works for. See Program.BeginOverwrite.
 	descended     map[uint64]int64 // The time of the search that each path was last given. See Table.Descend.
 

@@ -15,8 +15,13 @@ func (p *Program) TakeIn(content Sum, drafter *Program, conflictOf uint64) {
 		p.input = saver{drafter, p.table.now()}
 	}
 	if conflictOf != 0 {
-		p.chosen = conflictOf
+		p.chosen, p.isBlind = conflictOf, false
 	}
+}
+
+// Overlook follows TakeIn for a conflict copy whose original has a newer save than the one that it lost to. The choice covers that only if it has been read here.
+func (p *Program) Overlook(original Target) {
+	p.isBlind = !p.readingsOf(original).last.isCurrent(original)
 }
 
 // HasRead reports whether anything shows that p's save is made from the colleague's content in the target, if it holds any.
@@ -25,7 +30,7 @@ func (p *Program) HasRead(t Target) bool {
 	if t.Theirs == 0 || p == nil {
 		return t.Theirs == 0
 	}
-	return p.IsVersionControl() || p.chosen == t.File || p.hasText(t) || p.hasFreshInput(t) || p.takesFreshOutput(t)
+	return p.IsVersionControl() || p.chosen == t.File && !p.isBlind || p.hasText(t) || p.hasFreshInput(t) || p.takesFreshOutput(t)
 }
 
 func (p *Program) hasFreshInput(t Target) bool {

@@ -9,15 +9,45 @@ import (
 	"vouch/internal/device/tree"
 )
 
-// Changed keeps the list of conflict copies.
+// Changed keeps the list of conflict copies. Once the servers have one, its row has three words: the content that it lost to,
+// the colleague's content that the original was built on here, and 1 if the copy came from another device.
 func (r *Reporter) Changed(change tree.Change) {
 	e := change.After
-	switch was, is := entry.IsConflict(change.Before), entry.IsConflict(e.Entry); {
-	case is && !was:
-		r.cfg.Index.Put(r.cfg.Tables.Conflict.In(e.Folder, e.ID), tree.Present)
-	case was && !is:
-		r.cfg.Index.Delete(r.cfg.Tables.Conflict.In(e.Folder, e.ID))
+	was, is := entry.IsConflict(change.Before), entry.IsConflict(e.Entry)
+	if !was && !is {
+		return
 	}
+	switch key := r.cfg.Tables.Conflict.In(e.Folder, e.ID); {
+	case !is:
+		r.cfg.Index.Delete(key)
+	case len(r.cfg.Index.Get(key)) > len(tree.Present):
+	case e.Remote == nil:
+		tree.SetRow(r.cfg.Index, key, tree.Present)
+	default:
+		original, foreign := r.core.Get(e.Folder.Key(e.ConflictOf)), uint64(0)
+		if e.Remote.Device != r.cfg.Device && !r.core.HasWritten(e.Key) {
+			foreign = 1
+		}
+		lostTo, builtOn := entry.SumOf(original.GetRemote().GetContent()), entry.VersionOf(original.GetSaved()).Theirs
+		r.cfg.Index.Put(key, slices.Concat(tree.EncodeCount(uint64(lostTo)), tree.EncodeCount(uint64(builtOn)), tree.EncodeCount(foreign)))
+	}
+}
+
+// word returns zero for a row that has none.
+func (r *Reporter) word(copied tree.File, i int) uint64 {
+	row := r.cfg.Index.Get(r.cfg.Tables.Conflict.In(copied.Folder, copied.ID))
+	return tree.DecodeCount(row[min(len(row), 8*i):min(len(row), 8*i+8)])
+}
+
+// IsOwnCopy reports a conflict copy that this device's save made, and that holds no colleague's. Moving one, or changing its mode, does not make it so.
+func (r *Reporter) IsOwnCopy(copied tree.File) bool {
+	return copied.Remote == nil && !copied.Saved.GetForeign() || r.core.HasWritten(copied.Key) && r.word(copied, 2) == 0
+}
+
+// IsOvertaken reports one whose original holds a colleague's save from after the conflict.
+func (r *Reporter) IsOvertaken(copied tree.File) bool {
+	theirs := uint64(entry.VersionOf(r.core.Get(copied.Folder.Key(copied.ConflictOf)).GetSaved()).Theirs)
+	return r.word(copied, 0) != 0 && !slices.Contains([]uint64{0, r.word(copied, 0), r.word(copied, 1)}, theirs)
 }
 
 // ConflictCopies leaves out what earlier releases listed for the word in its name.
@@ -36,9 +66,10 @@ func (q Questions) Conflicts() []report.Conflict {
 	core.Locked(func() {
 		for _, f := range core.Folders() {
 			for _, e := range q.r.ConflictCopies(f) {
-				conflict := report.Conflict{Path: core.Path(e), Own: e.Remote == nil || core.HasChanged(e.Key)}
+				conflict := report.Conflict{Path: core.Path(e), Own: q.r.IsOwnCopy(e), IsOvertaken: q.r.IsOvertaken(e)}
 				if original := core.Get(f.Key(e.ConflictOf)); original.Exists() {
 					conflict.Original = core.Path(original)
+					conflict.Tag = report.TagOf(report.InConflict, e.ID, entry.KeyOf(e.Saved.GetContent()), conflict.Original, entry.KeyOf(original.Saved.GetContent()))
 				}
 				conflicts = append(conflicts, conflict)
 			}

@@ -34,8 +34,8 @@ type Core interface {
 	// IsHeld reports one whose ops are kept back until it is known what the servers have lost.
 	IsHeld(*tree.Folder) bool
 	IsBeingWritten(tree.Key) bool
-	// HasChanged reports an entry of which the servers have acknowledged a change from this device.
-	HasChanged(tree.Key) bool
+	// HasWritten reports an entry whose content on the servers is this device's save.
+	HasWritten(tree.Key) bool
 	// IsBehind reports an entry that does not show its newest revision whole.
 	IsBehind(tree.Key) bool
 }
@@ -101,11 +101,19 @@ func (r *Reporter) Folder(s *report.Status, f *tree.Folder) {
 	for _, id := range tree.LastParts(r.cfg.Index, r.cfg.Tables.Marked.In(f)) {
 		if e := r.core.Get(f.Key(id)); r.IsDoubted(e) && f.Member {
 			if s.Doubted++; s.Doubted <= report.MaxProblems {
-				mark, path := e.Remote.Doubt, r.core.Path(e)
-				s.AddOf(report.Problem{Kind: report.Doubted, Path: path, Message: doubt.Advice(mark, path), Before: hex.EncodeToString(mark.Before)})
+				mark, path, tag := e.Remote.Doubt, r.core.Path(e), DoubtTag(e.ID, e.Saved.Content, e.Doubt())
+				s.AddOf(report.Problem{Kind: report.Doubted, Path: path, Message: doubt.Advice(mark, path, tag), Before: hex.EncodeToString(mark.Before), Tag: tag})
 			}
 		}
 	}
+}
+
+// DoubtTag is that of some content with a mark, and empty without one.
+func DoubtTag(file uint64, content *wire.Content, mark *wire.Doubt) string {
+	if mark == nil || doubt.Settles(mark) {
+		return ""
+	}
+	return report.TagOf(report.Doubted, file, entry.SumOf(content), mark.Reason)
 }
 
 // IsDoubted reports a file with a mark that this device's person is to be told of.
