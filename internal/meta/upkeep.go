@@ -19,7 +19,7 @@ func (s *Server) replicate(ctx context.Context) {
 	}
 	m := s.peers.Map()
 	answered := s.answering(ctx, m)
-	if len(answered) == 0 && !control.LacksReplicas(m) {
+	if len(answered) == 0 && !control.LacksReplicas(m) && !control.IsMisplaced(m, s.controlFormat()) {
 		return
 	}
 	if _, err := s.decideAs(ctx, s.cfg.Name, &wire.ControlCommand{Replicate: true, Answered: answered}); err != nil && ctx.Err() == nil {

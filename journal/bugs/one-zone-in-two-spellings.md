@@ -4,7 +4,8 @@
 - **Found by:** A tester (a model), with `zone-in-another-case-counts-as-a-second-zone.py`.
 - **Cause:** Zones were compared as bytes: in placing blocks, in assigning metadata groups, in `cluster status`, and by gateways.
 - **Fix:** All compare `Server.ZoneKey`, which drops case, Unicode form, spaces and characters that do not show. Assignment is replayed from the log, so there it is a rule of control format 5.
+- **Missed at first:** A second tester upgraded such a cluster, and its groups stayed where they were until the map next changed. The leader's upkeep now moves them.
 - **Weighed:** Refusing such a plan, or respelling it at entry, leaves the clusters that already have one unsafe. Dropping punctuation too would join racks `1-11` and `11-1`,
   and a cluster that falls below three zones loses its protection.
 - **Cost:** A cluster that had two spellings moves copies after the upgrade, at the pace of repair. One that meant `a` and `A` as two zones must rename one.
-- **Test:** `TestAZoneIsOneHoweverItIsTyped`.
+- **Test:** `TestAZoneIsOneHoweverItIsTyped`, `TestGroupsThatTwoSpellingsPutInOneZoneAreSpread`.

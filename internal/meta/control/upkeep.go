@@ -19,6 +19,22 @@ func LacksReplicas(m *wire.ClusterMap) bool {
 	return m != nil && len(m.Groups[0].Servers) < replicasFor(m.Servers)
 }
 
+// IsMisplaced reports a group that an earlier format spread over two spellings of one zone, and that can do better.
+func IsMisplaced(m *wire.ClusterMap, format uint32) bool {
+	isMisled := func(group *wire.Group) bool {
+		spellings, zones := map[string]bool{}, map[string]bool{}
+		for _, name := range group.Servers {
+			spellings[m.Server(name).GetZone()], zones[m.Server(name).ZoneKey()] = true, true
+		}
+		return len(spellings) > len(zones)
+	}
+	if format < formats.ZoneKeys || !slices.ContainsFunc(m.GetGroups(), isMisled) {
+		return false
+	}
+	groups, err := Assign(m.Servers, m.Groups, replicasFor(m.Servers), format)
+	return err == nil && !slices.EqualFunc(groups, m.Groups, (*wire.Group).EqualVT)
+}
+
 // awaits reports a metadata server that is to get no groups until it has answered. After a restart
 // a sole voter waits for every server that the map gives its group, so each of those must have run.
 func awaits(m *wire.ClusterMap, server *wire.Server) bool {
@@ -35,7 +51,7 @@ func (m *machine) replicate() {
 			server.Awaited, heard = false, true
 		}
 	}
-	if !heard && !LacksReplicas(clusterMap) {
+	if !heard && !LacksReplicas(clusterMap) && !IsMisplaced(clusterMap, m.command.Format) {
 		return
 	}
 	size := replicasFor(clusterMap.Servers)

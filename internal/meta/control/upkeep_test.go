@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"vouch/internal/meta/formats"
 	"vouch/internal/meta/kv"
 	"vouch/internal/wire"
 )
@@ -94,4 +95,18 @@ func TestAFolderNeverTakesTheIDOfOneThatWasLost(t *testing.T) {
 		return g.change(&wire.Change{CreateFolders: []string{"art"}}).Reply.Folders[0].Id
 	}
 	require.NotEqual(t, create(lost), create(g))
+}
+
+func TestGroupsThatTwoSpellingsPutInOneZoneAreSpread(t *testing.T) {
+	g := newGroup(t)
+	m := loadMap(g)
+	m.Servers = append(m.Servers, metaServer(4, "A"))
+	m.Groups[1].Servers = []string{"meta1", "meta2", "meta4"}
+	kv.Save(g, kv.Table(mapTag), m)
+	require.False(t, IsMisplaced(m, formats.ZoneKeys-1))
+	g.apply(&wire.ControlCommand{Replicate: true})
+	for _, group := range loadMap(g).Groups {
+		require.NotSubset(t, group.Servers, []string{"meta1", "meta4"})
+	}
+	require.False(t, IsMisplaced(loadMap(g), formats.Control))
 }
