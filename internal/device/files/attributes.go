@@ -1,17 +1,14 @@
 package files
 
 import (
-	"bytes"
 	"context"
 	"os"
 	"slices"
-	"strings"
 	"syscall"
 	"time"
 
 	"vouch/internal/device/content"
 	"vouch/internal/device/entry"
-	"vouch/internal/device/report"
 	"vouch/internal/disk"
 	"vouch/internal/wire"
 )
@@ -133,79 +130,6 @@ func (c *Core) xattrs(number Node) ([]*wire.Xattr, error) {
 		return nil, err
 	}
 	return c.attributesOf(n).GetXattrs(), nil
-}
-
-func findXattr(xattrs []*wire.Xattr, name string) (int, bool) {
-	return slices.BinarySearchFunc(xattrs, []byte(name), func(x *wire.Xattr, name []byte) int { return bytes.Compare(x.Name, name) })
-}
-
-// GetXattr returns an extended attribute. The caller must not change it.
-func (c *Core) GetXattr(number Node, name string) ([]byte, error) {
-	// Told this, ls stops asking each file for its ACL and its security label.
-	if !strings.HasPrefix(name, "user.") {
-		return nil, syscall.ENOTSUP
-	} else if name == report.StateAttribute {
-		return c.stateAttribute(number)
-	}
-	xattrs, err := c.xattrs(number)
-	if err != nil {
-		return nil, err
-	}
-	if i, found := findXattr(xattrs, name); found {
-		return xattrs[i].Value, nil
-	}
-	return nil, syscall.ENODATA
-}
-
-// ListXattr names a node's extended attributes.
-func (c *Core) ListXattr(number Node) ([]string, error) {
-	xattrs, err := c.xattrs(number)
-	names := make([]string, len(xattrs))
-	for i, xattr := range xattrs {
-		names[i] = string(xattr.Name)
-	}
-	return names, err
-}
-
-// SetXattr sets an extended attribute. Only user.* ones are supported.
-func (c *Core) SetXattr(number Node, name string, value []byte, mode XattrMode) error {
-	if !strings.HasPrefix(name, "user.") || strings.ContainsRune(name, 0) {
-		return syscall.EOPNOTSUPP
-	} else if name == report.StateAttribute {
-		return syscall.EPERM
-	}
-	return c.changeAttributes(number, false, func(attributes *wire.Attributes) error {
-		xattr := &wire.Xattr{Name: []byte(name), Value: bytes.Clone(value)}
-		switch i, found := findXattr(attributes.Xattrs, name); {
-		case found && mode == XattrCreate:
-			return syscall.EEXIST
-		case !found && mode == XattrReplace:
-			return syscall.ENODATA
-		case found:
-			attributes.Xattrs[i] = xattr
-		default:
-			attributes.Xattrs = slices.Insert(attributes.Xattrs, i, xattr)
-		}
-		if attributes.XattrBytes() > wire.MaxXattrBytes {
-			return syscall.ENOSPC
-		}
-		return nil
-	})
-}
-
-// RemoveXattr removes an extended attribute.
-func (c *Core) RemoveXattr(number Node, name string) error {
-	if !strings.HasPrefix(name, "user.") {
-		return syscall.EOPNOTSUPP
-	}
-	return c.changeAttributes(number, false, func(attributes *wire.Attributes) error {
-		i, found := findXattr(attributes.Xattrs, name)
-		if !found {
-			return syscall.ENODATA
-		}
-		attributes.Xattrs = slices.Delete(attributes.Xattrs, i, i+1)
-		return nil
-	})
 }
 
 // Space returns the room on the device's disk.

@@ -45,11 +45,14 @@ import (
 	"vouch/internal/device/tree"
 	"vouch/internal/device/waiting"
 	"vouch/internal/device/watch"
+	"vouch/internal/device/xattrs"
 	"vouch/internal/wire"
 )
 
 // Core is the file system.
 type Core struct {
+	xattrs.Calls
+
 	cfg        Config
 	opened     time.Time
 	random     io.Reader
@@ -139,6 +142,7 @@ func Open(cfg Config) (*Core, error) {
 	c.mirror, c.space, c.locks = c.newMirror(), c.newSpace(), c.newLocks()
 	c.supply.Local, c.Lender = supply.Local{Index: c.index, Store: c.store, Space: c.space}, c.supply.Lender()
 	c.rules, c.bodies, c.errands, c.waiting = c.newRules(), c.newBodies(), c.newErrands(), c.newWaiting()
+	c.Calls = xattrs.New(c.xattrs, c.stateAttribute, c.changeAttributes)
 	c.rounds, c.journals = c.newRounds(anchored), journals.New(view{c})
 	c.stopped, c.Commands = c.newStopped()
 	c.status, c.Questions = c.newStatus()
