@@ -56,10 +56,38 @@ seed 119 of the first, and 154 and 278 of the second, which do so at `451acebb` 
 `TestRandomChangesAtABusyGatewayHideNoColleaguesSave` then looked for each of a colleague's saves while nothing was answered. Of 3,000 seeds, 9 hid one, in three ways: a touch of a file that was deleted and made anew,
 a new file under the name that an edited one was moved to, and a stale save on top of another save. With those added to the rule, none does.
 
+## Changes that have not lost
+
+Three full devices at 300 saves a second, behind gateways that took in 20 Mbit/s, waited a minute to commit. Each late delivery was listed beside its file's history, and the rule was read for other gaps.
+
+| Queued here | The colleague's | Now |
+|---|---|---|
+| A second save, once the first was committed | A save | [A bug](bugs/a-second-queued-save-hid-the-winner.md) |
+| A save that the brake, a quota or a freeze refuses | A save | It gives way too. 1,500 random discards after that lost nothing |
+| A touch | A deletion | The deletion shows, since the touch will be dropped |
+| A move or a touch | A save | It did show, but full devices never told the checker |
+| A save or a move | A deletion or a touch | What the device shows is the next revision in that chain, so the checker counts it as seen |
+
+| Option for the last row | Verdict |
+|---|---|
+| Take the name away until the save brings it back | Work vanishes from under its author, to show a state that is about to end |
+| Merge the colleague's mode into the queued save's file | The shard judges attributes against the queued op. A `chmod` back to the old mode would then look like no change, and be lost |
+
 ## Left
 
-- A colleague's deletion, touch or equal save does not beat a queued save, so it does not show first. The checker counts that as late.
-  One run of `busy-device.toml` at a load of 580, whose saves waited 10 s to commit, had one late revision of 2,938. This is the likely cause; it was not traced.
+- A colleague's new mode or extended attributes show only once this device's queued save of that file is committed.
+- A device that may only read keeps showing a save that it can never send.
+- With about 17 Mbit/s up for each device, one run of two had 80 deliveries late, on light devices and mostly of files with nothing queued. Their fetches' requests probably queued behind the device's own commits.
+  Short commits after a slow one would halve that queue, but would cut a link with a round trip over a second to an eighth. Not built.
 - Until every metadata server is upgraded, a shard ignores "apart from". History then keeps what such an op changes.
 - Light devices show the copy, but their workloads never touch it.
 - A small save still waits for an earlier upload in its folder. It could be that upload's marker, so this rule does not end that.
+
+## What waits and what gives way, as built
+
+A revision waits while the file has a change of this device's that is unsent, is being written or held, or is [a database with a hot journal](../docs/syncing.md#databases).
+A save that has lost to it moves to a provisional conflict name at once, even if it has been sent, so that the winner shows. The servers still decide:
+if they merge the two after all, the copy goes, unless it was edited or moved meanwhile. That waits until a device that has reconnected has read the log, and while it may only read the folder.
+Any other queued change gives way too, within a second: a new directory merges, a deleted one comes back, and anything else steps aside to a conflict name.
+An unsent edit outlasts a colleague's deletion, and takes their new attributes once it is committed. A move does not wait for it, and nothing waits for the saves that follow one which has become a conflict copy: they show in that copy.
+Later revisions of other files do not wait for it. While a device takes in a folder's whole list of files, as on joining, lookups there wait.

@@ -116,11 +116,15 @@ func (v *Version) checkLayered(ctx context.Context, pace Pace, fill bool) error 
 			return err
 		}
 	}
-	switch base := v.retainBase(); {
-	case base != nil:
+	if base := v.retainBase(); base != nil {
 		defer base.Close()
-		return base.check(ctx, pace, fill)
-	case v.isFlat(): // It was applied meanwhile.
+		if err := base.check(ctx, pace, fill); err != nil {
+			return err
+		}
+	}
+	v.applyMu.Lock()
+	wasApplied := v.isFlat()
+	if v.applyMu.Unlock(); wasApplied { // The base's repairs may have come too late for its body.
 		return v.check(ctx, pace, fill)
 	}
 	return nil

@@ -21,6 +21,9 @@ func (c *Core) noteRival(e *file, revision *wire.Revision) {
 		c.keepFirstSaveApart(e.key)
 		c.keepNewFilesApart(e)
 	}
+	if revision.Deleted && c.requests(e).LeaveDeleted() {
+		c.noteHider(e)
+	}
 	if revision.Kind != wire.Kind_FILE || revision.Deleted {
 		return
 	}
@@ -30,8 +33,12 @@ func (c *Core) noteRival(e *file, revision *wire.Revision) {
 		c.noteDefeat(other)
 	}
 	switch {
-	case !e.Alive() || !c.hasOwnChanges(e) || e.Agreed == nil && e.Place != nil:
+	case !c.hasOwnChanges(e) || e.Agreed == nil && e.Place != nil:
 	case ops.Has(revision.Id):
+	case !e.Alive(): // An entry that was deleted on both sides has forgotten its last revision.
+		if (e.Remote != nil || e.Place == nil) && !isBase && race.Revives(revision, c.cfg.Device) {
+			c.setDefeat(e.key, ops.Beaten(revision.Parent, e.Agreed.GetParent()))
+		}
 	case !entry.SameContent(e.Remote.Content, revision.Content), e.Place == nil && revision.Device != c.cfg.Device && !e.Remote.Place.EqualVT(revision.Place):
 		c.setDefeat(e.key, ops.Beaten(e.Remote.Id, e.Agreed.GetParent()))
 	}
@@ -118,7 +125,7 @@ func (c *Core) reviewDefeats() {
 // mayGiveWay is false while more of the log, or an answer that is on its way, is about to tell how the race has ended.
 func (c *Core) mayGiveWay(e *file) bool {
 	f, ops := e.folder, c.queued[e.key]
-	return len(ops) > 0 && f.queue.MaySend() && !f.queue.Behind && f.Cursor != nil && !f.Rebuilding && !c.isOffline(f) &&
+	return len(ops) > 0 && f.Writer && !f.queue.Held && !f.queue.Behind && f.Cursor != nil && !f.Rebuilding && !c.isOffline(f) &&
 		e.Landed == 0 && !slices.ContainsFunc(ops, (*op).hasLanded)
 }
 
@@ -127,6 +134,9 @@ func (c *Core) giveWay(e *file) bool {
 	lost, isBeaten := c.defeats[e.key]
 	if !isBeaten || !c.mayGiveWay(e) {
 		return false
+	} else if !e.Alive() && e.Place != nil && c.requests(e).LeaveDeleted() {
+		c.reassign(c.queued[e.key], key{e.folder, c.newID()})
+		return true
 	} else if gave := e.Place != nil && c.giveUpName(e); gave || !e.Alive() {
 		return gave
 	}

@@ -24,11 +24,12 @@ import (
 type busyGateway struct {
 	*gateway
 	holdsCommits, holdsAnswers atomic.Bool
+	passes                     atomic.Bool // One that is held goes through.
 }
 
 func (g *busyGateway) SendCommit(ctx context.Context, request *wire.CommitRequest) (reply *wire.CommitReply, err error) {
 	outlasts := func(holds *atomic.Bool) bool {
-		for holds.Load() && ctx.Err() == nil {
+		for holds.Load() && ctx.Err() == nil && !g.passes.Swap(false) {
 			time.Sleep(100 * time.Millisecond)
 		}
 		return ctx.Err() == nil

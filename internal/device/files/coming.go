@@ -85,21 +85,19 @@ func (c *Core) endOfCopy(e *file) []byte {
 	return end
 }
 
-// parentForWriters returns what those who have a file open for writing would save it on top of.
+// parentForWriters returns what those who have a file open for writing would save it on top of. An open may still be on its way.
 func (c *Core) parentForWriters(e *file) []byte {
 	n, parent := c.byEntry[e.key], e.Agreed.GetParent()
 	if n == nil || !e.isBesideCopy() {
 		return parent
 	}
-	for _, h := range n.handles {
-		if !h.Writable() {
-			continue
-		}
-		if parent = c.intent.ParentInCopy(c.intent.Program(h.Opener), e.view()); parent == nil {
-			return besideCopy
-		}
+	isUnread := func(h *handle) bool {
+		return h.Writable() && c.intent.ParentInCopy(c.intent.Program(h.Opener), e.view()) == nil
 	}
-	return parent
+	if end := c.endOfCopy(e); end != nil && !slices.ContainsFunc(n.handles, isUnread) {
+		return end
+	}
+	return besideCopy
 }
 
 // goBack shows an entry's last whole revision again, if it has one.
@@ -222,6 +220,9 @@ func (c *Core) fetchFirstBlock(n *node) error {
 	_, err := version.ReadAt(c.ctx, make([]byte, 1), 0)
 	version.Close()
 	c.mu.Lock()
+	if e := c.entryOf(n); e != nil && !order.MayGoBack(e.Entry) {
+		err = nil // It has come, or been opened, meanwhile.
+	}
 	if err == nil && !c.distrusted && !c.index.Flush() {
 		err = errUnrecorded
 		c.setHalted(true)

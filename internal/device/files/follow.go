@@ -7,6 +7,7 @@ import (
 
 	"vouch/internal/device/entry"
 	"vouch/internal/device/order"
+	"vouch/internal/device/outbox"
 	"vouch/internal/device/plan"
 	"vouch/internal/device/restores"
 	"vouch/internal/wire"
@@ -28,6 +29,8 @@ func (c *Core) follow(e *file) {
 	}
 	if c.takeSteps(e); isComing(e) {
 		c.want(e.key, e.Saved.Content)
+	} else if _, isBehind := c.incoming[e.key]; isBehind && len(c.queued[e.key]) > 0 && len(c.defeats[e.key]) == 0 && c.requests(e).ShowBeneath(e.Entry) {
+		c.cfg.Observer.Shown(e.folder.Id, e.Remote)
 	}
 	c.reviewFallback(e)
 }
@@ -173,7 +176,7 @@ func (c *Core) relocate(e *file, place *wire.Place) {
 
 // replace shows remote content at once, so that revisions show in the order of the log whatever their sizes.
 func (c *Core) replace(e *file) bool {
-	if e.Place == nil && (c.awaitsOriginal(e) || !c.hasWay(e, e.Remote.Place)) || c.intent.IsFinishing(e.shared()) {
+	if e.Place == nil && (c.awaitsOriginal(e) || c.awaitsRemoval(e) || !c.hasWay(e, e.Remote.Place)) || c.intent.IsFinishing(e.shared()) {
 		return false
 	}
 	stored := &entry.Stored{Content: e.Remote.Content}
@@ -209,14 +212,28 @@ func (c *Core) awaitsOriginal(e *file) bool {
 	return false
 }
 
+// awaitsRemoval keeps back a directory that this device made and has removed since. The servers may know it by another id than its ops do.
+func (c *Core) awaitsRemoval(e *file) bool {
+	if !e.isDir() || e.Remote.Device != c.cfg.Device {
+		return false
+	}
+	for _, o := range e.folder.queue.Front() {
+		if o.State != outbox.Gone && o.Op.Verb == wire.Op_DELETE && o.From.EqualVT(e.Remote.Place) {
+			c.block(e, o.Entry, false)
+			return true
+		}
+	}
+	return false
+}
+
 // leadsInto reports whether a file's changes may be following a save into a conflict copy.
 func (c *Core) leadsInto(e *file, copied *wire.Revision) bool {
 	deleting := e.Place == nil && e.Agreed != nil ||
 		slices.ContainsFunc(c.queued[e.key], func(o *op) bool { return o.Op.Verb == wire.Op_DELETE })
 	shown := e.Remote != nil && e.Agreed != nil && e.Saved != nil &&
 		entry.SameContent(e.Saved.Content, copied.Content) && !entry.SameContent(e.Saved.Content, e.Remote.Content)
-	editing := copied.Device == c.cfg.Device && e.Agreed != nil && (e.Unsent != nil || len(c.queued[e.key]) > 0)
-	return shown || deleting || editing
+	editing := e.Agreed != nil && (e.Unsent != nil || len(c.queued[e.key]) > 0)
+	return shown || copied.Device == c.cfg.Device && (deleting || editing)
 }
 
 // absent describes content that reads will fetch.

@@ -251,7 +251,7 @@ func (c *Core) read(ctx context.Context, number Handle, data []byte, offset int6
 			return count, nil
 		}
 		c.mu.Lock()
-		replaced := w != nil && w != n.work
+		replaced := w != nil && w != n.work || version != nil && n.version != nil && version != n.version
 		if !replaced && ctx.Err() == nil {
 			c.intent.FailRead(&h.Handle, offset, offset+int64(len(data)))
 			c.noteUnavailable(n)

@@ -2,6 +2,7 @@ package files
 
 import (
 	"errors"
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -30,6 +31,8 @@ type health struct {
 	strays    int
 	incidents incident.Log
 
+	unrepaired map[*folder]map[content.Name]content.Damage // Met in a rebuild, during which no repair may run.
+
 	welcomed bool // The servers have listed this device's folders since it started.
 	reviews  int  // Walks under way that may find more to publish or follow.
 	retryNow bool
@@ -40,7 +43,7 @@ type health struct {
 func newHealth() health {
 	return health{
 		damaged: map[key]error{}, refusals: map[key]struct{}{},
-		attend: newSignal(),
+		attend: newSignal(), unrepaired: map[*folder]map[content.Name]content.Damage{},
 	}
 }
 
@@ -87,9 +90,21 @@ func (c *Core) hearDamage() {
 	reported := c.reports.damage
 	c.reports.damage = nil
 	c.reports.mu.Unlock()
+	for f, met := range c.unrepaired {
+		if !f.Rebuilding {
+			reported = slices.AppendSeq(reported, maps.Values(met))
+			delete(c.unrepaired, f)
+		}
+	}
 	for _, damage := range reported {
 		f := c.folderWithID(damage.Name.Folder)
-		if f == nil || errors.Is(damage.Err, errRebuilding) {
+		if f == nil {
+			continue
+		} else if f.Rebuilding && errors.Is(damage.Err, errRebuilding) {
+			if c.unrepaired[f] == nil {
+				c.unrepaired[f] = map[content.Name]content.Damage{}
+			}
+			c.unrepaired[f][damage.Name] = damage
 			continue
 		}
 		e := c.get(key{f, damage.Name.File})

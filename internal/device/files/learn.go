@@ -53,7 +53,9 @@ func (c *Core) Learn(update *wire.Update) error {
 			f.noteFork(revision)
 			c.cfg.Observer.Learned(f.Id, revision)
 			c.rebuilder.NotePassed(f.shared().Key(revision.File))
-			c.takeRemote(f, revision)
+			if c.takeRemote(f, revision); revision.Device == c.cfg.Device {
+				f.queue.Logged(revision)
+			}
 		}
 		if !restores.IsAtFork(f.shared()) {
 			c.restores.Confirmed(f.shared())

@@ -169,7 +169,7 @@ func (c *Core) enqueue(e *file, verb wire.Op_Verb) {
 		} else if e.StillNeeded {
 			request.Parent = noRevision
 			c.notify(c.pathAt(e.folder, request.Place), undoneArchiving)
-		} else if e.UnsyncedIn != nil && *e.UnsyncedIn != c.cfg.Boot && *e.UnsyncedIn != c.intent.Copiers().Run && c.couldComeBack(e) {
+		} else if c.wasCutInMidSave(e) {
 			request.Parent = noRevision // As if the cut had taken the whole save, and not only its new file.
 		}
 	case wire.Op_MOVE:

@@ -109,7 +109,10 @@ func (c *Core) recover(condition index.Condition, journalIsBehind bool, recovere
 			}
 		}
 	}
-	inChunks(c, unsettled, func(k key) { c.revisit(c.get(k)) })
+	inChunks(c, unsettled, func(k key) {
+		c.undoFirstStep(c.get(k))
+		c.revisit(c.get(k))
+	})
 	// Files that have yet to arrive may be a whole folder, and nothing here depends on them.
 	c.locked(func() {
 		for _, f := range c.all {
@@ -429,6 +432,7 @@ func (c *Core) recoverDraft(n *node, found *content.Recovered) {
 		case w.Closed:
 			w.Held, w.rewound, finished = cmp.Or(w.Held, "the device stopped before it had learnt how the program writing it ended"), true, true
 		default:
+			w.Truncated = w.Truncated || w.baseSize > 0 && w.draft.Size() == 0 // As by a new file in its place.
 			w.NoteInterrupted(c.journalOf(n, database.Directory.Journal), w.Synced)
 			c.saveWork(n)
 			w.Failure, w.rewound, finished = cmp.Or(w.Held, "the device stopped while it was being written"), true, true

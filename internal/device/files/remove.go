@@ -35,8 +35,8 @@ func (c *Core) remove(p Process, directory Node, name string, isDir bool) error 
 	if err := c.removable(e, isDir); err != nil {
 		return err
 	}
-	if !isDir && e.Vacated() && settle.OfMove(e.Agreed.Place, e.Place) == settle.Move && c.intent.Program(p).IsVersionControl() {
-		c.publish(e, true) // It deletes a file to write it anew, and the history has come to this name.
+	if !isDir && e.Vacated() && c.hasMovedForGood(p, e) {
+		c.publish(e, true)
 		if e, err = c.child(directory, name); err != nil {
 			return err
 		}
@@ -63,6 +63,14 @@ func (c *Core) remove(p Process, directory Node, name string, isDir bool) error 
 		wait.Change.Copier, e.UnsyncedIn = p, new(c.intent.Copiers().Run)
 	}
 	return nil
+}
+
+// hasMovedForGood reports whether a file's history has come to the name that a program is deleting.
+// A temporary file's move ends a save, and version control deletes a file to write it anew.
+func (c *Core) hasMovedForGood(p Process, e *file) bool {
+	from, to := e.Agreed.Place, e.Place
+	return settle.IsTemporary(string(from.Name)) && !settle.IsBackup(from, to) && e.Draft == nil && !c.leavesSync(e, to) ||
+		settle.OfMove(from, to) == settle.Move && c.intent.Program(p).IsVersionControl()
 }
 
 func (c *Core) removable(e *file, isDir bool) error {
@@ -99,6 +107,20 @@ func (c *Core) leaveToLinks(e *file) {
 				c.save(link)
 			}
 		}
+	}
+}
+
+// wasCutInMidSave reports a name that may have been freed for a new file which a crash then took.
+func (c *Core) wasCutInMidSave(e *file) bool {
+	return e.UnsyncedIn != nil && *e.UnsyncedIn != c.cfg.Boot && *e.UnsyncedIn != c.intent.Copiers().Run && c.couldComeBack(e)
+}
+
+// undoFirstStep gives such a name its file back as the client starts, so that it needs neither the servers nor room.
+func (c *Core) undoFirstStep(e *file) {
+	if e != nil && e.Saved != nil && e.Draft == nil && c.wasCutInMidSave(e) {
+		e.Place = e.Agreed.Place
+		c.supersede(e)
+		c.save(e)
 	}
 }
 

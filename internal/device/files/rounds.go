@@ -49,9 +49,5 @@ func (v forRounds) EditSaves(k tree.Key, version uint64, edit func(*entry.Stored
 	}
 }
 
-// NoteLacking allows for work in flight, which makes the body anew with only its own blocks before the mirror can miss it.
-func (v forRounds) NoteLacking(shared tree.Key) {
-	if k := ownKey(shared); v.IsQueued(shared) || v.c.index.Get(unsettledTable.in(k.folder, k.id)) != nil {
-		v.c.damaged[k] = fs.ErrNotExist
-	}
-}
+// NoteLacking leaves no file to the mirror: an edit or an arrival could first make its body anew, with only its own blocks.
+func (v forRounds) NoteLacking(k tree.Key) { v.c.damaged[ownKey(k)] = fs.ErrNotExist }

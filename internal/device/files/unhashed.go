@@ -46,6 +46,7 @@ func (v forRounds) SendHashed(t *rounds.Tracked) {
 			}
 			c.outbox.Offer(o)
 		}
+		c.finishAnswered(f)
 	}
 }
 

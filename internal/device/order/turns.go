@@ -69,10 +69,15 @@ func Position[Op any](queue []Op, turn uint64, op *entry.Queued, describe func(O
 	return turn, true
 }
 
+// goesByName is false of a write, which goes wherever its parent is. It may bear a name that its file has lost.
+func goesByName(op *entry.Queued) bool { return op.Op.Verb != wire.Op_WRITE }
+
 func dependsOn(op, other *entry.Queued) bool {
 	isIn := func(place *wire.Place) bool { return place != nil && place.Directory == op.Entry }
 	switch {
-	case op.Entry == other.Entry, op.Op.Place.EqualVT(other.From), op.Op.Place.EqualVT(other.Op.Place):
+	case op.Entry == other.Entry:
+		return true
+	case goesByName(op) && goesByName(other) && (op.Op.Place.EqualVT(other.From) || op.Op.Place.EqualVT(other.Op.Place)):
 		return true
 	case other.Op.Verb == wire.Op_CREATE && op.Op.Place.Directory == other.Entry:
 		return true

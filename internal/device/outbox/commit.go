@@ -128,7 +128,7 @@ func (b *Outbox[O]) Send(c *Commit[O]) *wire.CommitRequest {
 	request := &wire.CommitRequest{Folder: q.folder.Id, Blocks: c.inline, Ticket: new(q.Deferral.Ticket())}
 	for i, o := range c.Ops {
 		p := o.pending()
-		if p.State = Sent; p.confirmed && len(p.lacking) == 0 {
+		if p.State, p.outIn = Sent, request; p.confirmed && len(p.lacking) == 0 {
 			request.Uploaded = append(request.Uploaded, uint32(i))
 		}
 		request.Ops = append(request.Ops, p.Op.CloneVT())
@@ -147,7 +147,7 @@ func (b *Outbox[O]) Send(c *Commit[O]) *wire.CommitRequest {
 }
 
 // Finish takes a reply, and reports whether any ops are now Answered. A folder's replies count in the order
-// of its commits, and none behind one that failed, so no op is Answered before an earlier one.
+// of its commits, and none behind one that failed.
 func (b *Outbox[O]) Finish(request *wire.CommitRequest, reply *wire.CommitReply) (answered bool) {
 	c := b.sent[request]
 	if delete(b.sent, request); c == nil {
@@ -182,8 +182,11 @@ func (b *Outbox[O]) settle(c *Commit[O]) (answered bool) {
 			b.Uploadable.Raise()
 		}
 		for i, o := range c.Ops {
-			p := o.pending()
-			p.State, p.Outcome = Answered, reply.Outcomes[i]
+			q.weighsDoubts = q.weighsDoubts || reply.Outcomes[i].GetWeighedDoubt()
+			if p := o.pending(); p.outIn == c.request {
+				p.comeBack()
+				p.State, p.Outcome = Answered, reply.Outcomes[i]
+			}
 		}
 		return true
 	}
@@ -199,6 +202,10 @@ func (b *Outbox[O]) settle(c *Commit[O]) (answered bool) {
 	}
 	for _, o := range c.Ops {
 		p := o.pending()
+		if p.outIn != c.request {
+			continue
+		}
+		p.comeBack()
 		var blocks []uint32
 		for block := range wire.BlockCount(p.Op.Content.GetSize()) {
 			if missing[p.Op.Content.BlockHash(block)] {

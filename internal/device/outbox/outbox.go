@@ -46,8 +46,9 @@ type Pending struct {
 	// confirmed says that an upload has had the servers write or read again each of its Blocks, except the lacking ones.
 	confirmed bool
 	lacking   []uint32
-	losses    int  // How often they have since lost some of them.
-	taken     bool // Some commit has had it.
+	losses    int                 // How often they have since lost some of them.
+	taken     bool                // Some commit has had it.
+	outIn     *wire.CommitRequest // The one whose reply it waits for.
 	from      *origin
 	weight    int64
 }
@@ -88,16 +89,17 @@ type Queue[O Op] struct {
 }
 
 type origin struct {
-	Held      bool // The servers may have lost what its ops follow.
-	Deferral  deferral.State
-	folder    *entry.Folder
-	series    series
-	unlimited bool // Its last commit met no quota.
-	fewer     int  // If not zero, the most ops in a commit: more did not fit.
-	uploading int
-	weight    int64  // Of all its ops.
-	reading   bool   // A commit is between Take and Send.
-	barrier   uint64 // The position or turn of the last change that does more than set attributes.
+	Held         bool // The servers may have lost what its ops follow.
+	Deferral     deferral.State
+	folder       *entry.Folder
+	series       series
+	unlimited    bool // Its last commit met no quota.
+	weighsDoubts bool // Its shard has been seen to know what a mark is.
+	fewer        int  // If not zero, the most ops in a commit: more did not fit.
+	uploading    int
+	weight       int64  // Of all its ops.
+	reading      bool   // A commit is between Take and Send.
+	barrier      uint64 // The position or turn of the last change that does more than set attributes.
 }
 
 // MaySend reports whether the servers are thought to take the folder's changes.
@@ -180,9 +182,13 @@ func (b *Outbox[O]) AddFolder(folder *entry.Folder) *Queue[O] {
 	return q
 }
 
-// Offer has a pushed op sent.
+// Offer has a pushed op sent, unless the log has answered it meanwhile.
 func (b *Outbox[O]) Offer(o O) {
 	p := o.pending()
+	if p.State == Unhashed && p.Outcome != nil {
+		p.State = Answered
+		return
+	}
 	if p.State = Ready; len(p.Blocks) > maxInlineBlocks || p.Copied {
 		b.NeedUpload(o)
 		return
@@ -203,6 +209,8 @@ func (b *Outbox[O]) AskAgain(q *Queue[O]) {
 		if p := o.pending(); p.State == Answered {
 			p.State = Ready
 			b.Sendable.Raise()
+		} else if p.State == Unhashed {
+			p.Outcome = nil
 		}
 	}
 }

@@ -45,7 +45,7 @@ func (s *series) add(request *wire.CommitRequest) {
 }
 
 func (s *series) remove(request *wire.CommitRequest) {
-	s.commitsOut, s.opsOut, s.bytesOut = s.commitsOut-1, s.opsOut-len(request.Ops), s.bytesOut-wire.DataBytes(request.Blocks...)
+	s.commitsOut, s.bytesOut = s.commitsOut-1, s.bytesOut-wire.DataBytes(request.Blocks...)
 }
 
 // hear takes the reply to a commit that left with so many bytes out, its own included.

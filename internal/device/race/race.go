@@ -50,6 +50,11 @@ func (ops Ops) Beaten(last, next []byte) Loss {
 	return loss
 }
 
+// Revives reports whether a revision that follows a deletion beats a device's ops. A move brings back the content that they were made from.
+func Revives(r *wire.Revision, device string) bool {
+	return r.Parent != nil && r.WroteContent() && r.Device != device
+}
+
 // Way is how ops give way.
 type Way int
 
@@ -113,6 +118,17 @@ func (ops Ops) judgeRuns(loss Loss) Verdict {
 // MayMerge reports whether the servers could take one of the saves for the winner's.
 func (ops Ops) MayMerge(winner *wire.Content) bool {
 	return slices.ContainsFunc(ops, func(op *wire.Op) bool { return saves(op) && entry.SameContent(op.Content, winner) })
+}
+
+// ShowBeneath reports whether a file shows what its last revision changed, though ops that have not lost are queued on it.
+func (ops Ops) ShowBeneath(e *entry.Entry) bool {
+	return e.Alive() && e.Saved != nil && !e.Saved.Partial && (ops.LeaveName() || e.Remote.Place.EqualVT(e.Place)) &&
+		(entry.SameContent(e.Saved.Content, e.Remote.Content) || !e.Remote.WroteContent() && slices.ContainsFunc(ops, saves))
+}
+
+// LeaveDeleted reports whether a file that the servers have deleted stays so after the ops. A save or a move would bring it back.
+func (ops Ops) LeaveDeleted() bool {
+	return !slices.ContainsFunc(ops, func(op *wire.Op) bool { return op.Verb != wire.Op_SET_ATTRIBUTES && op.Verb != wire.Op_DELETE })
 }
 
 // LeaveName reports whether any moves or deletes the file.

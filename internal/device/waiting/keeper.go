@@ -46,6 +46,10 @@ type Keeper struct {
 
 // List brings the list up to date. If the disk refuses, the next call tries again. Calls do not overlap, and the core is not locked.
 func (k *Keeper) List() {
+	var noted uint64
+	if k.Core.Locked(func() { noted = k.lastNote }); k.notes != nil && k.Index.Flush() {
+		k.notes.Write(noted) // So `vouch wait` never returns ahead of the transaction that made one.
+	}
 	var spent bool
 	if k.Core.Locked(func() { spent = !k.Core.InDoubt() && (k.listedUpTo == nil || k.isMostlySent()) }); spent {
 		if Clear(k.Disk) != nil {

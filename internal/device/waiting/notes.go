@@ -94,7 +94,9 @@ func (k *Keeper) Recall(home disk.FS, boot uint64) (wentBack bool) {
 			k.Logger.Warn("cannot list the unsent changes that were lost with the state", "folder", name, "changes", len(ops), "error", err)
 		}
 	}
-	k.notes.Write(k.lastNote)
+	if k.notes.Write(k.lastNote); k.lastNote > known { // Or the next start would seem to have gone back too.
+		k.Index.Put(k.Noted.Key(), tree.EncodeCount(k.lastNote))
+	}
 	return run.Serial > known && run.Boot == boot
 }
 

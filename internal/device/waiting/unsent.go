@@ -128,6 +128,9 @@ func (u *Unsent) write(afresh bool) {
 		u.mu.Unlock()
 		notes = append(notes, &Note{Op: Op{Version: version}, Serial: u.run.Serial, Run: &u.run})
 	}
+	if len(notes) == 0 {
+		return
+	}
 	data := encodeNotes(notes)
 	if _, err := u.log.WriteAt(data, u.size); err != nil {
 		u.close()

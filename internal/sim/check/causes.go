@@ -2,7 +2,6 @@ package check
 
 import (
 	"slices"
-	"time"
 
 	"vouch/internal/sim/workload"
 )
@@ -33,7 +32,7 @@ func (q *inquiry) checkCauses() {
 			continue // The device's sightings say so.
 		}
 		if cause := &q.entries[probe.Cause-1]; !q.explains(cause, probe) && !q.wasChanging(probe, cause) {
-			q.fail(CauseBeforeEffect, "device %d showed revision %d, but not yet revision %d of %s", probe.Device, probe.Effect, cause.Seq, cause.Name)
+			q.fail(CauseBeforeEffect, "device %d showed revision %d, but not yet revision %d of %s (%+v)", probe.Device, probe.Effect, cause.Seq, cause.Name, probe)
 		}
 	}
 }
@@ -50,10 +49,7 @@ func (q *inquiry) explains(cause *entry, probe Probe) bool {
 	})
 }
 
-// ownChangeLasts covers the two seconds for which a save that lost a race keeps its name.
-const ownChangeLasts = 3 * time.Second
-
-// wasChanging reports whether the device had a change of its own to the file, or at its name, which it shows instead.
+// wasChanging reports whether the device had a change of its own to the file, or at its name, which it shows instead until it has read it in the log.
 func (q *inquiry) wasChanging(probe Probe, cause *entry) bool {
 	stems := []string{workload.Stem(cause.Name)}
 	for e := cause.previous; e != nil; e = e.previous {
@@ -63,7 +59,7 @@ func (q *inquiry) wasChanging(probe Probe, cause *entry) bool {
 		if save.Device != probe.Device || save.Started > probe.At || !slices.Contains(stems, workload.Stem(save.Name)) && !slices.Contains(stems, workload.Stem(save.From)) {
 			continue
 		}
-		if q.landed[i] < 0 || probe.At.Sub(q.entries[q.landed[i]].committed) < ownChangeLasts+2*q.ClockError {
+		if q.landed[i] < 0 || q.entries[q.landed[i]].Seq > probe.Learned {
 			return true
 		}
 	}

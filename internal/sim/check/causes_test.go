@@ -38,8 +38,9 @@ func TestADeviceThatShowsAMarkerMustShowWhatCameBeforeIt(t *testing.T) {
 		"a later one":            {Probe{Size: 3}, 0, 0},
 		"an earlier one":         {Probe{Size: 1}, 0, 1},
 		"no file":                {Probe{Absent: true}, 0, 1},
-		"its own save":           {Probe{Size: 9}, 9_000, 0},
-		"its own save, long ago": {Probe{Size: 1}, 400, 1},
+		"its own save":           {Probe{Size: 9, Learned: 4}, 9_000, 0},
+		"its own save, long ago": {Probe{Size: 1, Learned: 5}, 400, 1},
+		"its own, just logged":   {Probe{Size: 9, Learned: 5}, 9_000, 1},
 	} {
 		h := &History{}
 		f := h.Folder(0)

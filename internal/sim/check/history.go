@@ -132,6 +132,7 @@ type Probe struct {
 	At            Time
 	Device        int32
 	Cause, Effect uint32
+	Learned       uint32 // How far the device had read the log when it showed the effect.
 	Absent        bool
 	Size, Mtime   int64
 }

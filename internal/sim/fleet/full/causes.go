@@ -37,9 +37,9 @@ func (u unshown) shown(folder uint64, r *wire.Revision) *wire.Revision {
 }
 
 type probe struct {
-	folder int
-	cause  *wire.Revision
-	effect uint64
+	folder          int
+	cause           *wire.Revision
+	effect, learned uint64
 }
 
 // probe looks a cause up as an application would, for the checker to judge.
@@ -57,7 +57,7 @@ func (p *process) probe(next probe) {
 	}
 	if absent := errors.Is(err, syscall.ENOENT); connected && a.core.Connected() && (err == nil || absent) {
 		found := check.Probe{
-			At: p.recorder.Now(), Device: int32(p.Number), Cause: uint32(cause.Seq), Effect: uint32(next.effect),
+			At: p.recorder.Now(), Device: int32(p.Number), Cause: uint32(cause.Seq), Effect: uint32(next.effect), Learned: uint32(next.learned),
 			Absent: absent, Size: attr.Size, Mtime: attr.Mtime.UnixNano(),
 		}
 		p.recorder.Record(func(h *check.History) { h.Folder(folder).Probes = append(h.Folder(folder).Probes, found) })

@@ -97,6 +97,7 @@ type process struct {
 	arrivals  chan arrival
 	unread    sync.Map // The places of arrivals that wait for their turn to be read.
 	unshown   unshown
+	learned   map[uint64]uint64 // Its position in each folder's log. The core's lock guards it.
 	probes    chan probe
 	streams   streams
 	name      string
@@ -124,7 +125,7 @@ func Main(ctx context.Context, in io.Reader, out io.Writer) error {
 	heap.FitClient(ctx)
 	failed, fail := context.WithCancelCause(context.WithoutCancel(ctx))
 	defer fail(nil)
-	p := &process{ctx: ctx, fail: fail, notes: gob.NewEncoder(out), arrivals: make(chan arrival, 256), desk: newDesk(), unshown: unshown{}, probes: make(chan probe, 1)}
+	p := &process{ctx: ctx, fail: fail, notes: gob.NewEncoder(out), arrivals: make(chan arrival, 256), desk: newDesk(), unshown: unshown{}, learned: map[uint64]uint64{}, probes: make(chan probe, 64)}
 	decoder := gob.NewDecoder(in)
 	if err := decoder.Decode(&p.Setup); err != nil {
 		return err
@@ -204,7 +205,7 @@ func (p *process) saw(folder uint64, step check.Step, seq uint64, print uint32) 
 // Learned implements files.Observer.
 func (p *process) Learned(folder uint64, r *wire.Revision) {
 	p.saw(folder, check.Learned, r.Seq, check.Print(r))
-	if r.Device != p.name {
+	if p.learned[folder] = r.Seq; r.Device != p.name {
 		p.unshown.learned(folder, r)
 		if !r.Deleted && r.Content.GetSize() > check.SmallFile {
 			p.awaitStream(folder, r.CloneVT(), playAfter)
@@ -227,7 +228,7 @@ func (p *process) Shown(folder uint64, r *wire.Revision) {
 	p.saw(folder, check.Shown, r.Seq, check.Print(r))
 	if cause := p.unshown.shown(folder, r); cause != nil {
 		select {
-		case p.probes <- probe{p.Folders[folder], cause, r.Seq}:
+		case p.probes <- probe{p.Folders[folder], cause, r.Seq, p.learned[folder]}:
 		default:
 		}
 	}
