@@ -25,7 +25,7 @@ type body struct {
 	doomed  atomic.Bool
 	// evictions changes under mu. A check that it changes beneath has not seen the file whole.
 	evictions atomic.Uint64
-	present   sync.Map // For each placed block that was found whole, the evictions at the time.
+	present   sync.Map // A found for each block that has been hashed or written.
 
 	mending  clock.Mutex // One repair at a time. Taken before mu.
 	incident *incident
@@ -120,9 +120,12 @@ func (v *Version) readFlat(ctx context.Context, pages []byte, offset int64) erro
 
 func (v *Version) readVerified(block int, pages []byte, within int) (sound bool, _ error) {
 	sums, evictions := v.blockSums(block), v.body.evictions.Load()
-	if sums != nil && v.isPresent(block, evictions) {
+	if present := v.isPresent(block, evictions); sums != nil && (present || v.isWhole(block)) {
 		n, err := v.readStored(block, pages, within)
-		return err == nil && n == len(pages) && v.body.evictions.Load() == evictions && sums.Match(within/pageSize, pages), err
+		sound = err == nil && n == len(pages) && v.body.evictions.Load() == evictions && sums.Match(within/pageSize, pages)
+		if !sound || present || !anyPage(pages, isZero) { // Damage can leave a gap in a whole body too.
+			return sound, err
+		}
 	}
 	data, giveBack := v.store.borrow(v.content.BlockLength(block))
 	defer giveBack()

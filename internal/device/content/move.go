@@ -80,12 +80,20 @@ func (m *mover) free() error {
 		return err
 	}
 	for _, run := range m.copied {
-		if side, err := m.v.side(run.Source).open(0); err == nil {
+		if side, err := m.v.side(run.Source).open(0); err == nil && m.wouldBeMissed(run) {
 			_ = side.PunchHole(run.Offset, run.End-run.Offset) // Tidy frees it otherwise.
 		}
 	}
 	m.copied, m.bytes = nil, 0
 	return nil
+}
+
+// wouldBeMissed reports whether readWritten can tell that a run has been freed.
+func (m *mover) wouldBeMissed(run record.Run) bool {
+	data, giveBack := m.v.store.borrow(int(run.End - run.Offset))
+	defer giveBack()
+	n, err := m.v.side(run.Source).read(data, run.Offset)
+	return err == nil && !anyPage(data[:n], sumsAsGap)
 }
 
 // readWritten reads a side's pages unverified. Those that an Apply has moved come from the body.

@@ -1,28 +1,48 @@
 package content
 
-import "vouch/internal/wire"
+import (
+	"slices"
+
+	"vouch/internal/device/record"
+	"vouch/internal/wire"
+)
 
 // Page sums find damage in a block that is there. They do not show that it is there, since a gap can have the same sums.
 
-// placed is a block at its position in a body.
-type placed struct {
-	block int
-	hash  wire.Hash
+// found is what was last seen at a position in a body.
+type found struct {
+	hash      wire.Hash
+	evictions uint64
 }
 
-// isPresent reports whether a block is known to be in the body, as long as that has had so many evictions.
+// isWhole reports whether the body should have every block, and this one in its place.
+func (v *Version) isWhole(block int) bool {
+	v.body.mu.RLock()
+	defer v.body.mu.RUnlock()
+	return !v.body.partial.Load() && hasBlock(v.body.current, block, v.content.BlockHash(block))
+}
+
+// isPresent reports whether a block has been found in the body since it has had so many evictions.
 func (v *Version) isPresent(block int, evictions uint64) bool {
-	b, hash := v.body, v.content.BlockHash(block)
-	b.mu.RLock()
-	defer b.mu.RUnlock()
-	if !b.partial.Load() && !b.hollow && hasBlock(b.current, block, hash) {
-		return true
-	}
-	noted, _ := b.present.Load(placed{block, hash})
-	return noted == evictions
+	noted, _ := v.body.present.Load(block)
+	return noted == found{v.content.BlockHash(block), evictions}
 }
 
 // notePresent records a block that was hashed or written. evictions is from before that.
 func (v *Version) notePresent(block int, evictions uint64) {
-	v.body.present.Store(placed{block, v.content.BlockHash(block)}, evictions)
+	v.body.present.Store(block, found{v.content.BlockHash(block), evictions})
+}
+
+func anyPage(data []byte, is func(page []byte) bool) bool {
+	for page := range slices.Chunk(data, pageSize) {
+		if is(page) {
+			return true
+		}
+	}
+	return false
+}
+
+// sumsAsGap reports a page whose loss its sum would not show.
+func sumsAsGap(page []byte) bool {
+	return record.Sum(page) == record.Sum(zeroPage[:len(page)]) && !isZero(page)
 }

@@ -2,11 +2,15 @@ package content
 
 import (
 	"encoding/binary"
+	"errors"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"vouch/internal/device/record"
+	"vouch/internal/sim/faultdisk"
+	"vouch/internal/testbed/known"
 )
 
 // summingAsZeros returns pages that each end with their own plain CRC-32C.
@@ -29,6 +33,12 @@ func TestAnAbsentBlockIsNotReadAsZerosThoughItsSumsMatchThem(t *testing.T) {
 		"its file was deleted": func(r *rig, v *Version) {
 			v.body.file.close()
 			require.NoError(r.t, r.fs.Remove(Path(v.body.id)))
+			require.NoError(r.t, v.checkBlock(r.ctx, 1))
+		},
+		"its file was cut short": func(r *rig, v *Version) {
+			file, err := v.body.file.open(0)
+			require.NoError(r.t, err)
+			require.NoError(r.t, file.Truncate(pageSize))
 			require.NoError(r.t, v.checkBlock(r.ctx, 1))
 		},
 		"evicted beneath an edit": func(r *rig, v *Version) {
@@ -62,4 +72,33 @@ func TestAnAbsentBlockIsNotReadAsZerosThoughItsSumsMatchThem(t *testing.T) {
 			r.requireReads(data, v)
 		})
 	}
+}
+
+func TestAHalfMovedEditIsNotReadAsZerosThoughItsSumsMatchThem(t *testing.T) {
+	r := newRig(t, 1)
+	edit := r.summingAsZeros(3 * blockSize)
+	clear(edit[2*blockSize+pageSize:])
+	base := r.stored(r.summingAsZeros(3 * blockSize))
+	v := r.seal(r.edit(base, edit, 0))
+	base.Close()
+	r.crowd(blockSize)
+	r.medium.Fail(faultdisk.Failure{Calls: faultdisk.Writes, Under: bodiesDir, Err: syscall.ENOSPC, Skip: 8})
+	_, err := v.Apply()
+	require.ErrorIs(t, err, syscall.ENOSPC)
+	r.requireReads(edit, v)
+}
+
+func TestADraftsZeroedPageIsRefusedThoughItsSumMatches(t *testing.T) {
+	r := newRig(t, 1)
+	d := r.create(r.summingAsZeros(smallFile))
+	require.NoError(t, d.Sync())
+	file, err := d.v.sides[0].open(0)
+	require.NoError(t, err)
+	require.NoError(t, file.PunchHole(0, pageSize))
+	var fault error
+	page := make([]byte, pageSize)
+	if _, err := d.ReadAt(r.ctx, page, 0); err == nil && isZero(page) {
+		fault = errors.New("it read as zeros")
+	}
+	known.Fails(t, "it read as zeros", fault)
 }
