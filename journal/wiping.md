@@ -13,11 +13,11 @@ The folder's cursor goes first. A crash in the midst then leaves a device that l
 
 **The order goes by the key.** A replacement laptop usually takes the lost one's name within the hour, and that replaces the name's record.
 
-**After a restore,** the laptop's acknowledged files may be the only copies. It cannot ask, being revoked. So the order carries the restore's number, and a device that has missed one keeps all that it has changed.
+**After a restore,** the laptop's acknowledged files may be the only copies. At first the order carried only the restore's number, and a device that had missed one kept all that it had changed. It now [asks for proof](bugs/a-wipe-took-the-last-copy.md).
 
 **Saying "removed" too soon.** The first version did, and a search of the state found a whole 8.8 MB file: blocks that had been fetched ahead of their revision, and wait a minute for it.
 A just-deleted file stayed 2 s too. Now the wipe ends by counting the bytes in the store that no entry uses, and reports failure until there are none.
 
 A second person [found four more faults](bugs/a-wipe-lost-work-and-left-traces.md).
 
-**Left.** Freed disk blocks are not overwritten. A rollback of every server has no number, so a wipe after one does not spare lost work.
+**Left.** Freed disk blocks are not overwritten.

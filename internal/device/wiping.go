@@ -12,6 +12,7 @@ import (
 
 	"vouch/internal/clock"
 	"vouch/internal/device/report"
+	"vouch/internal/device/wipe"
 	"vouch/internal/disk"
 	"vouch/internal/identity"
 	"vouch/internal/link"
@@ -52,10 +53,12 @@ func (d *Device) obeyWipe(ctx context.Context) {
 	for pause := firstWipePause; ctx.Err() == nil; pause = min(2*pause, longestWipePause) {
 		unfinished := d.wiping.report.Load().GetFailure() != ""
 		if heard := d.hearWipe(ctx, !unfinished); heard.GetOrderedNs() != 0 {
+			if heard.Restored == order.Restored {
+				heard.Proofs = order.Proofs
+			}
 			order = heard
-			data, _ := order.MarshalVT()          // It cannot fail.
-			_ = disk.WritePrivateFile(path, data) // A full disk must not stop the wipe.
-			if done := d.wipe(ctx, order); d.askWipe(ctx, done) != nil && done.Failure == "" {
+			d.rememberWipe(order)
+			if done := d.wipe(ctx, order); d.askWipe(ctx, &wire.Wipe{Report: done}) != nil && done.Failure == "" {
 				return
 			}
 		} else if unfinished {
@@ -65,6 +68,20 @@ func (d *Device) obeyWipe(ctx context.Context) {
 	}
 }
 
+func (d *Device) rememberWipe(order *wire.Wipe) {
+	data, _ := order.MarshalVT()                                      // It cannot fail.
+	_ = disk.WritePrivateFile(filepath.Join(d.state, wipeFile), data) // A full disk must not stop the wipe.
+}
+
+// prove tells a shard that is down, which holds up only its own folders, from a cluster out of reach.
+func (d *Device) prove(ctx context.Context, claim *wire.Claim) (_ *wire.Proof, reached bool) {
+	reply := d.askWipe(ctx, &wire.Wipe{Claim: claim})
+	if len(reply.GetProofs()) == 1 {
+		return reply.Proofs[0], true
+	}
+	return nil, reply != nil || d.askWipe(ctx, &wire.Wipe{}) != nil
+}
+
 // hearWipe asks for an order if the cluster has refused the device since it last asked, and may wait for that.
 func (d *Device) hearWipe(ctx context.Context, waits bool) *wire.Wipe {
 	if !waits && len(d.wiping.denied) == 0 {
@@ -72,19 +89,19 @@ func (d *Device) hearWipe(ctx context.Context, waits bool) *wire.Wipe {
 	}
 	select {
 	case <-d.wiping.denied:
-		return d.askWipe(ctx, nil)
+		return d.askWipe(ctx, &wire.Wipe{})
 	case <-ctx.Done():
 		return nil
 	}
 }
 
 // askWipe has a connection of its own, since a gateway ends any on which a revoked device asks for more. It is nil on failure.
-func (d *Device) askWipe(ctx context.Context, done *wire.WipeReport) *wire.Wipe {
+func (d *Device) askWipe(ctx context.Context, told *wire.Wipe) *wire.Wipe {
 	gateways := d.knownGateways()
 	for _, i := range rand.Perm(len(gateways)) {
 		attempt, cancel := context.WithTimeout(ctx, wipePatience)
 		gateway := d.wiping.dialer.Client(gateways[i], identity.Gateway, nil)
-		order, err := wire.GatewayWipe.Do(attempt, gateway, &wire.Wipe{Report: done})
+		order, err := wire.GatewayWipe.Do(attempt, gateway, told)
 		gateway.Close()
 		if cancel(); err == nil {
 			return order
@@ -94,7 +111,7 @@ func (d *Device) askWipe(ctx context.Context, done *wire.WipeReport) *wire.Wipe 
 }
 
 func (d *Device) wipe(ctx context.Context, order *wire.Wipe) *wire.WipeReport {
-	done := d.core.Wipe(order.Restored)
+	done := d.core.Wipe(wipe.Servers{Prove: func(claim *wire.Claim) (*wire.Proof, bool) { return d.prove(ctx, claim) }, Remember: d.rememberWipe}, order)
 	items, _ := d.Quarantine().List() // The status tells of a failure.
 	done.Quarantined = uint64(len(items))
 	settling, cancel := context.WithTimeout(ctx, wipePatience)

@@ -23,7 +23,11 @@ func (s *Server) tellHeld(ctx context.Context, c *session, held *wire.HeldFiles)
 
 // tellWipe is the one call that a revoked device may make.
 func (s *Server) tellWipe(ctx context.Context, conn *rpc.Conn, told *wire.Wipe) (*wire.Wipe, error) {
-	return s.meta.TellWipe(ctx, &wire.Wipe{Device: conn.Peer().Name, Key: conn.Peer().Key, Report: told.Report})
+	order, err := s.meta.TellWipe(ctx, &wire.Wipe{Device: conn.Peer().Name, Key: conn.Peer().Key, Report: told.Report})
+	if err == nil && order.OrderedNs != 0 && told.Claim != nil {
+		order.Proofs, err = s.meta.Prove(ctx, told.Claim)
+	}
+	return order, err
 }
 
 // tellDownloads serves a folder's former members too, since their last downloads matter most.

@@ -24,6 +24,55 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type Proof_Standing int32
+
+const (
+	Proof_FORGOTTEN Proof_Standing = 0 // The position expired so long ago that nothing tells.
+	Proof_SHARED    Proof_Standing = 1 // The log has it, or had it until its history was dropped.
+	Proof_LOST      Proof_Standing = 2 // It is of another history.
+)
+
+// Enum value maps for Proof_Standing.
+var (
+	Proof_Standing_name = map[int32]string{
+		0: "FORGOTTEN",
+		1: "SHARED",
+		2: "LOST",
+	}
+	Proof_Standing_value = map[string]int32{
+		"FORGOTTEN": 0,
+		"SHARED":    1,
+		"LOST":      2,
+	}
+)
+
+func (x Proof_Standing) Enum() *Proof_Standing {
+	p := new(Proof_Standing)
+	*p = x
+	return p
+}
+
+func (x Proof_Standing) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Proof_Standing) Descriptor() protoreflect.EnumDescriptor {
+	return file_folder_proto_enumTypes[0].Descriptor()
+}
+
+func (Proof_Standing) Type() protoreflect.EnumType {
+	return &file_folder_proto_enumTypes[0]
+}
+
+func (x Proof_Standing) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Proof_Standing.Descriptor instead.
+func (Proof_Standing) EnumDescriptor() ([]byte, []int) {
+	return file_folder_proto_rawDescGZIP(), []int{8, 0}
+}
+
 // HeadsRequest asks for positions that cover every commit acknowledged so far.
 type HeadsRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -397,6 +446,7 @@ type HistoryRequest struct {
 	// These two only spare work, and the fifth release ignores them.
 	Last          uint32   `protobuf:"varint,190,opt,name=last,proto3" json:"last,omitempty"`    // With no after_seq: all before this many of the newest may be left out.
 	Sought        [][]byte `protobuf:"bytes,191,rep,name=sought,proto3" json:"sought,omitempty"` // Some contents' hashes. The page may be empty if the folder retains none of those whole.
+	Claim         *Claim   `protobuf:"bytes,200,opt,name=claim,proto3" json:"claim,omitempty"`   // The sixth release ignores it.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -501,11 +551,19 @@ func (x *HistoryRequest) GetSought() [][]byte {
 	return nil
 }
 
+func (x *HistoryRequest) GetClaim() *Claim {
+	if x != nil {
+		return x.Claim
+	}
+	return nil
+}
+
 type HistoryReply struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Revisions     []*Revision            `protobuf:"bytes,1,rep,name=revisions,proto3" json:"revisions,omitempty"`
 	Paths         [][]byte               `protobuf:"bytes,2,rep,name=paths,proto3" json:"paths,omitempty"` // One for each revision.
 	More          bool                   `protobuf:"varint,3,opt,name=more,proto3" json:"more,omitempty"`
+	Proof         *Proof                 `protobuf:"bytes,200,opt,name=proof,proto3" json:"proof,omitempty"` // Of the request's claim.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -561,6 +619,135 @@ func (x *HistoryReply) GetMore() bool {
 	return false
 }
 
+func (x *HistoryReply) GetProof() *Proof {
+	if x != nil {
+		return x.Proof
+	}
+	return nil
+}
+
+// Claim asks whether a folder's history accounts for what a device is about to drop.
+type Claim struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Folder        uint64                 `protobuf:"varint,1,opt,name=folder,proto3" json:"folder,omitempty"`
+	Position      *Cursor                `protobuf:"bytes,2,opt,name=position,proto3" json:"position,omitempty"`
+	Revisions     []*Revision            `protobuf:"bytes,3,rep,name=revisions,proto3" json:"revisions,omitempty"` // Each with only its id, its file and, as content_id, the Sum of its content's hashes and target.
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Claim) Reset() {
+	*x = Claim{}
+	mi := &file_folder_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Claim) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Claim) ProtoMessage() {}
+
+func (x *Claim) ProtoReflect() protoreflect.Message {
+	mi := &file_folder_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Claim.ProtoReflect.Descriptor instead.
+func (*Claim) Descriptor() ([]byte, []int) {
+	return file_folder_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *Claim) GetFolder() uint64 {
+	if x != nil {
+		return x.Folder
+	}
+	return 0
+}
+
+func (x *Claim) GetPosition() *Cursor {
+	if x != nil {
+		return x.Position
+	}
+	return nil
+}
+
+func (x *Claim) GetRevisions() []*Revision {
+	if x != nil {
+		return x.Revisions
+	}
+	return nil
+}
+
+// Proof tells nothing that its claim did not have.
+type Proof struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Folder        uint64                 `protobuf:"varint,1,opt,name=folder,proto3" json:"folder,omitempty"`
+	Standing      Proof_Standing         `protobuf:"varint,2,opt,name=standing,proto3,enum=vouch.Proof_Standing" json:"standing,omitempty"`
+	Lacking       []uint64               `protobuf:"fixed64,3,rep,packed,name=lacking,proto3" json:"lacking,omitempty"` // The files of those revisions that it does not retain, and that no order dropped or purged.
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Proof) Reset() {
+	*x = Proof{}
+	mi := &file_folder_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Proof) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Proof) ProtoMessage() {}
+
+func (x *Proof) ProtoReflect() protoreflect.Message {
+	mi := &file_folder_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Proof.ProtoReflect.Descriptor instead.
+func (*Proof) Descriptor() ([]byte, []int) {
+	return file_folder_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *Proof) GetFolder() uint64 {
+	if x != nil {
+		return x.Folder
+	}
+	return 0
+}
+
+func (x *Proof) GetStanding() Proof_Standing {
+	if x != nil {
+		return x.Standing
+	}
+	return Proof_FORGOTTEN
+}
+
+func (x *Proof) GetLacking() []uint64 {
+	if x != nil {
+		return x.Lacking
+	}
+	return nil
+}
+
 // RewindRequest asks for the ops that would bring back an earlier state. It
 // changes nothing: the caller shows the steps, then commits their ops in order.
 type RewindRequest struct {
@@ -580,7 +767,7 @@ type RewindRequest struct {
 
 func (x *RewindRequest) Reset() {
 	*x = RewindRequest{}
-	mi := &file_folder_proto_msgTypes[7]
+	mi := &file_folder_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -592,7 +779,7 @@ func (x *RewindRequest) String() string {
 func (*RewindRequest) ProtoMessage() {}
 
 func (x *RewindRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_folder_proto_msgTypes[7]
+	mi := &file_folder_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -605,7 +792,7 @@ func (x *RewindRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RewindRequest.ProtoReflect.Descriptor instead.
 func (*RewindRequest) Descriptor() ([]byte, []int) {
-	return file_folder_proto_rawDescGZIP(), []int{7}
+	return file_folder_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *RewindRequest) GetFolder() uint64 {
@@ -682,7 +869,7 @@ type RewindReply struct {
 
 func (x *RewindReply) Reset() {
 	*x = RewindReply{}
-	mi := &file_folder_proto_msgTypes[8]
+	mi := &file_folder_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -694,7 +881,7 @@ func (x *RewindReply) String() string {
 func (*RewindReply) ProtoMessage() {}
 
 func (x *RewindReply) ProtoReflect() protoreflect.Message {
-	mi := &file_folder_proto_msgTypes[8]
+	mi := &file_folder_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -707,7 +894,7 @@ func (x *RewindReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RewindReply.ProtoReflect.Descriptor instead.
 func (*RewindReply) Descriptor() ([]byte, []int) {
-	return file_folder_proto_rawDescGZIP(), []int{8}
+	return file_folder_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *RewindReply) GetSteps() []*RewindStep {
@@ -746,7 +933,7 @@ type RewindStep struct {
 
 func (x *RewindStep) Reset() {
 	*x = RewindStep{}
-	mi := &file_folder_proto_msgTypes[9]
+	mi := &file_folder_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -758,7 +945,7 @@ func (x *RewindStep) String() string {
 func (*RewindStep) ProtoMessage() {}
 
 func (x *RewindStep) ProtoReflect() protoreflect.Message {
-	mi := &file_folder_proto_msgTypes[9]
+	mi := &file_folder_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -771,7 +958,7 @@ func (x *RewindStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RewindStep.ProtoReflect.Descriptor instead.
 func (*RewindStep) Descriptor() ([]byte, []int) {
-	return file_folder_proto_rawDescGZIP(), []int{9}
+	return file_folder_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *RewindStep) GetPath() []byte {
@@ -828,7 +1015,7 @@ type FindRequest struct {
 
 func (x *FindRequest) Reset() {
 	*x = FindRequest{}
-	mi := &file_folder_proto_msgTypes[10]
+	mi := &file_folder_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -840,7 +1027,7 @@ func (x *FindRequest) String() string {
 func (*FindRequest) ProtoMessage() {}
 
 func (x *FindRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_folder_proto_msgTypes[10]
+	mi := &file_folder_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -853,7 +1040,7 @@ func (x *FindRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindRequest.ProtoReflect.Descriptor instead.
 func (*FindRequest) Descriptor() ([]byte, []int) {
-	return file_folder_proto_rawDescGZIP(), []int{10}
+	return file_folder_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *FindRequest) GetFolder() uint64 {
@@ -888,7 +1075,7 @@ type FindReply struct {
 
 func (x *FindReply) Reset() {
 	*x = FindReply{}
-	mi := &file_folder_proto_msgTypes[11]
+	mi := &file_folder_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -900,7 +1087,7 @@ func (x *FindReply) String() string {
 func (*FindReply) ProtoMessage() {}
 
 func (x *FindReply) ProtoReflect() protoreflect.Message {
-	mi := &file_folder_proto_msgTypes[11]
+	mi := &file_folder_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -913,7 +1100,7 @@ func (x *FindReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindReply.ProtoReflect.Descriptor instead.
 func (*FindReply) Descriptor() ([]byte, []int) {
-	return file_folder_proto_rawDescGZIP(), []int{11}
+	return file_folder_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *FindReply) GetRevisions() []*Revision {
@@ -974,7 +1161,7 @@ const file_folder_proto_rawDesc = "" +
 	"\x06spared\x18\x05 \x03(\x06R\x06spared\x12\x1c\n" +
 	"\n" +
 	"to_time_ns\x18\x06 \x01(\x03R\btoTimeNs\x12\x16\n" +
-	"\x06device\x18\a \x01(\tR\x06device\"\xb8\x02\n" +
+	"\x06device\x18\a \x01(\tR\x06device\"\xdd\x02\n" +
 	"\x0eHistoryRequest\x12\x16\n" +
 	"\x06folder\x18\x01 \x01(\x04R\x06folder\x12\x12\n" +
 	"\x04file\x18\x02 \x01(\x06R\x04file\x12\x12\n" +
@@ -986,11 +1173,26 @@ const file_folder_proto_rawDesc = "" +
 	"\vwith_purged\x18n \x01(\bR\n" +
 	"withPurged\x12\x13\n" +
 	"\x04last\x18\xbe\x01 \x01(\rR\x04last\x12\x17\n" +
-	"\x06sought\x18\xbf\x01 \x03(\fR\x06sought\"g\n" +
+	"\x06sought\x18\xbf\x01 \x03(\fR\x06sought\x12#\n" +
+	"\x05claim\x18\xc8\x01 \x01(\v2\f.vouch.ClaimR\x05claim\"\x8c\x01\n" +
 	"\fHistoryReply\x12-\n" +
 	"\trevisions\x18\x01 \x03(\v2\x0f.vouch.RevisionR\trevisions\x12\x14\n" +
 	"\x05paths\x18\x02 \x03(\fR\x05paths\x12\x12\n" +
-	"\x04more\x18\x03 \x01(\bR\x04more\"\xfa\x01\n" +
+	"\x04more\x18\x03 \x01(\bR\x04more\x12#\n" +
+	"\x05proof\x18\xc8\x01 \x01(\v2\f.vouch.ProofR\x05proof\"y\n" +
+	"\x05Claim\x12\x16\n" +
+	"\x06folder\x18\x01 \x01(\x04R\x06folder\x12)\n" +
+	"\bposition\x18\x02 \x01(\v2\r.vouch.CursorR\bposition\x12-\n" +
+	"\trevisions\x18\x03 \x03(\v2\x0f.vouch.RevisionR\trevisions\"\x9d\x01\n" +
+	"\x05Proof\x12\x16\n" +
+	"\x06folder\x18\x01 \x01(\x04R\x06folder\x121\n" +
+	"\bstanding\x18\x02 \x01(\x0e2\x15.vouch.Proof.StandingR\bstanding\x12\x18\n" +
+	"\alacking\x18\x03 \x03(\x06R\alacking\"/\n" +
+	"\bStanding\x12\r\n" +
+	"\tFORGOTTEN\x10\x00\x12\n" +
+	"\n" +
+	"\x06SHARED\x10\x01\x12\b\n" +
+	"\x04LOST\x10\x02\"\xfa\x01\n" +
 	"\rRewindRequest\x12\x16\n" +
 	"\x06folder\x18\x01 \x01(\x04R\x06folder\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\fR\x04path\x12\x1c\n" +
@@ -1036,50 +1238,59 @@ func file_folder_proto_rawDescGZIP() []byte {
 	return file_folder_proto_rawDescData
 }
 
-var file_folder_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_folder_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
+var file_folder_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_folder_proto_goTypes = []any{
-	(*HeadsRequest)(nil),    // 0: vouch.HeadsRequest
-	(*HeadsReply)(nil),      // 1: vouch.HeadsReply
-	(*SnapshotRequest)(nil), // 2: vouch.SnapshotRequest
-	(*SnapshotReply)(nil),   // 3: vouch.SnapshotReply
-	(*Undoing)(nil),         // 4: vouch.Undoing
-	(*HistoryRequest)(nil),  // 5: vouch.HistoryRequest
-	(*HistoryReply)(nil),    // 6: vouch.HistoryReply
-	(*RewindRequest)(nil),   // 7: vouch.RewindRequest
-	(*RewindReply)(nil),     // 8: vouch.RewindReply
-	(*RewindStep)(nil),      // 9: vouch.RewindStep
-	(*FindRequest)(nil),     // 10: vouch.FindRequest
-	(*FindReply)(nil),       // 11: vouch.FindReply
-	nil,                     // 12: vouch.HeadsReply.LocksEntry
-	(*Cursor)(nil),          // 13: vouch.Cursor
-	(*Revision)(nil),        // 14: vouch.Revision
-	(*Fork)(nil),            // 15: vouch.Fork
-	(*Purge)(nil),           // 16: vouch.Purge
-	(*Op)(nil),              // 17: vouch.Op
-	(*LockSummary)(nil),     // 18: vouch.LockSummary
+	(Proof_Standing)(0),     // 0: vouch.Proof.Standing
+	(*HeadsRequest)(nil),    // 1: vouch.HeadsRequest
+	(*HeadsReply)(nil),      // 2: vouch.HeadsReply
+	(*SnapshotRequest)(nil), // 3: vouch.SnapshotRequest
+	(*SnapshotReply)(nil),   // 4: vouch.SnapshotReply
+	(*Undoing)(nil),         // 5: vouch.Undoing
+	(*HistoryRequest)(nil),  // 6: vouch.HistoryRequest
+	(*HistoryReply)(nil),    // 7: vouch.HistoryReply
+	(*Claim)(nil),           // 8: vouch.Claim
+	(*Proof)(nil),           // 9: vouch.Proof
+	(*RewindRequest)(nil),   // 10: vouch.RewindRequest
+	(*RewindReply)(nil),     // 11: vouch.RewindReply
+	(*RewindStep)(nil),      // 12: vouch.RewindStep
+	(*FindRequest)(nil),     // 13: vouch.FindRequest
+	(*FindReply)(nil),       // 14: vouch.FindReply
+	nil,                     // 15: vouch.HeadsReply.LocksEntry
+	(*Cursor)(nil),          // 16: vouch.Cursor
+	(*Revision)(nil),        // 17: vouch.Revision
+	(*Fork)(nil),            // 18: vouch.Fork
+	(*Purge)(nil),           // 19: vouch.Purge
+	(*Op)(nil),              // 20: vouch.Op
+	(*LockSummary)(nil),     // 21: vouch.LockSummary
 }
 var file_folder_proto_depIdxs = []int32{
-	13, // 0: vouch.HeadsReply.heads:type_name -> vouch.Cursor
-	12, // 1: vouch.HeadsReply.locks:type_name -> vouch.HeadsReply.LocksEntry
-	13, // 2: vouch.SnapshotReply.cursor:type_name -> vouch.Cursor
-	14, // 3: vouch.SnapshotReply.revisions:type_name -> vouch.Revision
-	13, // 4: vouch.SnapshotReply.expired:type_name -> vouch.Cursor
-	15, // 5: vouch.SnapshotReply.forks:type_name -> vouch.Fork
-	16, // 6: vouch.SnapshotReply.purges:type_name -> vouch.Purge
-	4,  // 7: vouch.SnapshotReply.undoings:type_name -> vouch.Undoing
-	13, // 8: vouch.Undoing.end:type_name -> vouch.Cursor
-	15, // 9: vouch.Undoing.forks:type_name -> vouch.Fork
-	14, // 10: vouch.HistoryReply.revisions:type_name -> vouch.Revision
-	4,  // 11: vouch.RewindRequest.repeats:type_name -> vouch.Undoing
-	9,  // 12: vouch.RewindReply.steps:type_name -> vouch.RewindStep
-	17, // 13: vouch.RewindStep.ops:type_name -> vouch.Op
-	14, // 14: vouch.FindReply.revisions:type_name -> vouch.Revision
-	18, // 15: vouch.HeadsReply.LocksEntry.value:type_name -> vouch.LockSummary
-	16, // [16:16] is the sub-list for method output_type
-	16, // [16:16] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	16, // 0: vouch.HeadsReply.heads:type_name -> vouch.Cursor
+	15, // 1: vouch.HeadsReply.locks:type_name -> vouch.HeadsReply.LocksEntry
+	16, // 2: vouch.SnapshotReply.cursor:type_name -> vouch.Cursor
+	17, // 3: vouch.SnapshotReply.revisions:type_name -> vouch.Revision
+	16, // 4: vouch.SnapshotReply.expired:type_name -> vouch.Cursor
+	18, // 5: vouch.SnapshotReply.forks:type_name -> vouch.Fork
+	19, // 6: vouch.SnapshotReply.purges:type_name -> vouch.Purge
+	5,  // 7: vouch.SnapshotReply.undoings:type_name -> vouch.Undoing
+	16, // 8: vouch.Undoing.end:type_name -> vouch.Cursor
+	18, // 9: vouch.Undoing.forks:type_name -> vouch.Fork
+	8,  // 10: vouch.HistoryRequest.claim:type_name -> vouch.Claim
+	17, // 11: vouch.HistoryReply.revisions:type_name -> vouch.Revision
+	9,  // 12: vouch.HistoryReply.proof:type_name -> vouch.Proof
+	16, // 13: vouch.Claim.position:type_name -> vouch.Cursor
+	17, // 14: vouch.Claim.revisions:type_name -> vouch.Revision
+	0,  // 15: vouch.Proof.standing:type_name -> vouch.Proof.Standing
+	5,  // 16: vouch.RewindRequest.repeats:type_name -> vouch.Undoing
+	12, // 17: vouch.RewindReply.steps:type_name -> vouch.RewindStep
+	20, // 18: vouch.RewindStep.ops:type_name -> vouch.Op
+	17, // 19: vouch.FindReply.revisions:type_name -> vouch.Revision
+	21, // 20: vouch.HeadsReply.LocksEntry.value:type_name -> vouch.LockSummary
+	21, // [21:21] is the sub-list for method output_type
+	21, // [21:21] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_folder_proto_init() }
@@ -1094,13 +1305,14 @@ func file_folder_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_folder_proto_rawDesc), len(file_folder_proto_rawDesc)),
-			NumEnums:      0,
-			NumMessages:   13,
+			NumEnums:      1,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
 		GoTypes:           file_folder_proto_goTypes,
 		DependencyIndexes: file_folder_proto_depIdxs,
+		EnumInfos:         file_folder_proto_enumTypes,
 		MessageInfos:      file_folder_proto_msgTypes,
 	}.Build()
 	File_folder_proto = out.File

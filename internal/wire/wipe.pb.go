@@ -32,6 +32,8 @@ type Wipe struct {
 	Report        *WipeReport            `protobuf:"bytes,4,opt,name=report,proto3" json:"report,omitempty"`                         // The device's latest, if any.
 	ReportedNs    int64                  `protobuf:"varint,5,opt,name=reported_ns,json=reportedNs,proto3" json:"reported_ns,omitempty"`
 	Restored      uint64                 `protobuf:"varint,6,opt,name=restored,proto3" json:"restored,omitempty"` // As in Grant. Only in a reply.
+	Claim         *Claim                 `protobuf:"bytes,7,opt,name=claim,proto3" json:"claim,omitempty"`        // Only in a request.
+	Proofs        []*Proof               `protobuf:"bytes,8,rep,name=proofs,proto3" json:"proofs,omitempty"`      // A reply has that of the claim, if there is an order. The device keeps one for each folder.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -106,6 +108,20 @@ func (x *Wipe) GetRestored() uint64 {
 		return x.Restored
 	}
 	return 0
+}
+
+func (x *Wipe) GetClaim() *Claim {
+	if x != nil {
+		return x.Claim
+	}
+	return nil
+}
+
+func (x *Wipe) GetProofs() []*Proof {
+	if x != nil {
+		return x.Proofs
+	}
+	return nil
 }
 
 // WipeReport is what a wipe has left.
@@ -226,7 +242,7 @@ var File_wipe_proto protoreflect.FileDescriptor
 const file_wipe_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"wipe.proto\x12\x05vouch\"\xb7\x01\n" +
+	"wipe.proto\x12\x05vouch\x1a\ffolder.proto\"\x81\x02\n" +
 	"\x04Wipe\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x16\n" +
 	"\x06device\x18\x02 \x01(\tR\x06device\x12\x1d\n" +
@@ -235,7 +251,9 @@ const file_wipe_proto_rawDesc = "" +
 	"\x06report\x18\x04 \x01(\v2\x11.vouch.WipeReportR\x06report\x12\x1f\n" +
 	"\vreported_ns\x18\x05 \x01(\x03R\n" +
 	"reportedNs\x12\x1a\n" +
-	"\brestored\x18\x06 \x01(\x04R\brestored\"r\n" +
+	"\brestored\x18\x06 \x01(\x04R\brestored\x12\"\n" +
+	"\x05claim\x18\a \x01(\v2\f.vouch.ClaimR\x05claim\x12$\n" +
+	"\x06proofs\x18\b \x03(\v2\f.vouch.ProofR\x06proofs\"r\n" +
 	"\n" +
 	"WipeReport\x12\x12\n" +
 	"\x04kept\x18\x01 \x01(\x04R\x04kept\x12\x14\n" +
@@ -262,15 +280,19 @@ var file_wipe_proto_goTypes = []any{
 	(*Wipe)(nil),       // 0: vouch.Wipe
 	(*WipeReport)(nil), // 1: vouch.WipeReport
 	(*Wipes)(nil),      // 2: vouch.Wipes
+	(*Claim)(nil),      // 3: vouch.Claim
+	(*Proof)(nil),      // 4: vouch.Proof
 }
 var file_wipe_proto_depIdxs = []int32{
 	1, // 0: vouch.Wipe.report:type_name -> vouch.WipeReport
-	0, // 1: vouch.Wipes.all:type_name -> vouch.Wipe
-	2, // [2:2] is the sub-list for method output_type
-	2, // [2:2] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	3, // 1: vouch.Wipe.claim:type_name -> vouch.Claim
+	4, // 2: vouch.Wipe.proofs:type_name -> vouch.Proof
+	0, // 3: vouch.Wipes.all:type_name -> vouch.Wipe
+	4, // [4:4] is the sub-list for method output_type
+	4, // [4:4] is the sub-list for method input_type
+	4, // [4:4] is the sub-list for extension type_name
+	4, // [4:4] is the sub-list for extension extendee
+	0, // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_wipe_proto_init() }
@@ -278,6 +300,7 @@ func file_wipe_proto_init() {
 	if File_wipe_proto != nil {
 		return
 	}
+	file_folder_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

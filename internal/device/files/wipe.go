@@ -1,6 +1,7 @@
 package files
 
 import (
+	"cmp"
 	"errors"
 	"maps"
 	"slices"
@@ -11,12 +12,12 @@ import (
 )
 
 // Wipe removes the files that the servers have.
-func (c *Core) Wipe(restored uint64) *wire.WipeReport {
+func (c *Core) Wipe(servers wipe.Servers, order *wire.Wipe) *wire.WipeReport {
 	var lost bool
 	if c.locked(func() { lost = c.inDoubt() && len(c.all) == 0 }); lost {
 		return wipe.Unable()
 	}
-	return wipe.Run(forWipe{forSpace{view{c}}}, restored)
+	return wipe.Run(forWipe{forSpace{view{c}}}, servers, order)
 }
 
 // forWipe is the core as a wipe.Core.
@@ -36,8 +37,10 @@ func (v forWipe) Follows(f *tree.Folder, restored uint64) bool {
 	return !f.RolledBack && v.c.restores.Known(f) == restored
 }
 
-func (v forWipe) ForgetPosition(f *tree.Folder) {
-	f.Cursor, f.Taking = nil, nil
+func (v forWipe) Claimed(e tree.File) *wire.Revision { return v.c.restores.Claimed(e) }
+
+func (v forWipe) ListAnew(f *tree.Folder) {
+	f.Cursor, f.Taking = nil, cmp.Or(f.Cursor, f.Taking)
 	v.c.saveFolder(f.Owner.(*folder))
 }
 

@@ -40,6 +40,7 @@ type finding struct {
 // run matches one folder's files with its remote tree.
 type run struct {
 	*Rebuilder
+	recalled
 	folder    *tree.Folder
 	unclaimed []content.Recovered
 	edited    map[uint64]bool // Bodies that a forgotten save may have changed in place.
@@ -67,6 +68,7 @@ func (b *Rebuilder) newRun(f *tree.Folder) *run {
 		Rebuilder: b, folder: f, unclaimed: b.unclaimedOf(f), edited: map[uint64]bool{}, needRepair: map[uint64]bool{}, explained: map[uint64]bool{},
 		lacking: map[entry.ContentKey][]uint64{}, unexplained: map[entry.ContentKey][]*mystery{}, judged: map[content.ID]*mystery{},
 		owners: map[uint64]owner{}, unused: map[uint64][]content.ID{}, unsent: map[unsentSave]bool{},
+		recalled: recalled{deletedHere: map[uint64]bool{}, directories: map[spot][]uint64{}},
 	}
 	for _, found := range r.unclaimed {
 		if found.Version != nil {

@@ -83,6 +83,7 @@ type Config struct {
 	Space      *space.Keeper
 	Rules      *rulebook.Book
 	Purger     purged.Purger
+	Device     string
 	Clock      clock.Clock
 	Logger     *slog.Logger
 }
@@ -209,7 +210,7 @@ func (b *Rebuilder) rebuild(f *tree.Folder) error {
 	b.hashing.Lock()
 	defer b.hashing.Unlock()
 	repeatPurges := func() error { return b.cfg.Purger.Rebuilt(f) }
-	if err := inOrder(r.findUndone, r.findUnusedBodies, r.adoptPlainFiles, r.adoptLooseBodies, r.recallHistory, r.settleInFlight, r.settleStrangers, repeatPurges, r.reportLostSaves); err != nil {
+	if err := inOrder(r.findUndone, r.findUnusedBodies, r.adoptPlainFiles, r.adoptLooseBodies, r.recallHistory, r.doubtOwnCopies, r.settleInFlight, r.settleStrangers, repeatPurges, r.reportLostSaves); err != nil {
 		return err
 	}
 	b.core.Rebuilt(f, r.needRepair)

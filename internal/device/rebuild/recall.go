@@ -215,6 +215,10 @@ func (r *run) recall(path string) error {
 			request.Sought = append(request.Sought, left[0].hashes)
 		}
 	}
+	return r.read(request)
+}
+
+func (r *run) read(request *wire.HistoryRequest) error {
 	for {
 		reply, err := r.cfg.Remote.History(r.core.Context(), request)
 		if err != nil {
@@ -227,9 +231,11 @@ func (r *run) recall(path string) error {
 					delete(r.unseenParts, part)
 				}
 			}
+			r.noteRecalled(revision)
 			request.AfterSeq = revision.Seq
 		}
 		if !reply.More || len(reply.Revisions) == 0 {
+			r.recalledAll = r.recalledAll || len(request.Path) == 0 && request.AfterSeq > 0
 			return nil
 		}
 	}

@@ -50,7 +50,7 @@ func (c *Crossing) split(revisions []*wire.Revision) (own, others []*wire.Revisi
 // Page takes a page's revisions, and returns those that can be taken at once. The core is not locked.
 func (c *Crossing) Page(revisions []*wire.Revision) ([]*wire.Revision, error) {
 	if !c.Diverged {
-		return revisions, nil
+		return revisions, c.rescue(c.inDoubt(revisions))
 	}
 	own, others := c.split(revisions)
 	c.own = append(c.own, own...)
@@ -61,7 +61,7 @@ func (c *Crossing) Page(revisions []*wire.Revision) ([]*wire.Revision, error) {
 // It returns the revisions that are still to be taken. The core is not locked.
 func (c *Crossing) End(deletions []*wire.Revision) ([]*wire.Revision, error) {
 	if !c.Diverged {
-		return deletions, nil
+		return deletions, c.rescue(c.inDoubt(deletions))
 	}
 	gone, others := c.split(deletions)
 	gone = append(gone, c.beneathOwnMoves(others, slices.Concat(c.own, gone))...)

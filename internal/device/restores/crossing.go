@@ -29,9 +29,11 @@ type Crossing struct {
 	missed   map[uint64]bool   // What the servers have moved, unseen here.
 	above    map[uint64]uint64 // The servers' directory for each entry whose revision is still to be taken.
 	undoings resend.Undoings
+	unproven bool   // Nothing says whether the histories are one,
+	shared   uint64 // beyond this position.
 }
 
-// Cross judges a snapshot before any of it is applied. A position that has expired is lost if the histories part before it, or after a
+// Cross judges a snapshot before any of it is applied. A position that has expired is lost if the servers say so, if the histories part before it, or after a
 // restore by a release that recorded no forks. Otherwise eachPage is used to look for a contradiction. The core is not locked.
 func (k *Keeper) Cross(f *tree.Folder, first *wire.SnapshotReply, eachPage func(func(*wire.SnapshotReply) error) error) (*Crossing, error) {
 	c := &Crossing{Keeper: k, Folder: f, first: first, to: first.Cursor.GetSeq()}
@@ -43,18 +45,26 @@ func (k *Keeper) Cross(f *tree.Folder, first *wire.SnapshotReply, eachPage func(
 		c.Lost, c.Diverged = resend.Lost(first.Undoings, f.Cursor, f.Forks), f.RolledBack
 		cursor, known = f.Cursor, cmp.Or(f.Cursor, f.Taking)
 		restored = k.grants[f].restored != k.Known(f) && !slices.Contains(k.grants[f].recoveries, k.Known(f))
+		for range k.core.Children(f.Root()) {
+			c.unproven = known == nil // A wipe by the sixth release left files, and no position.
+			break
+		}
 	})
 	if c.Diverged {
 		return c, nil
 	}
-	history, err := k.compare(f, known, first.Cursor)
+	history, remembered, err := k.compare(f, known, first.Cursor)
+	c.unproven = c.unproven || history == safe.Unknown && !remembered && c.Parting == 0
 	if err != nil || history != safe.Unknown || c.Parting == 0 && restored || c.Parting != 0 && c.Parting <= known.Seq {
 		c.Diverged = history != safe.Same
 		return c, err
 	}
 	return c, eachPage(func(page *wire.SnapshotReply) error {
 		tree.InChunks(k.core, page.Revisions, func(revision *wire.Revision) {
-			c.Diverged = c.Diverged || safe.Contradicts(positionOf(cursor), positionOfRevision(revision), string(c.known(revision.File).GetId()))
+			newest := string(c.known(revision.File).GetId())
+			if c.Diverged = c.Diverged || safe.Contradicts(positionOf(cursor), positionOfRevision(revision), newest); newest == string(revision.Id) {
+				c.shared = max(c.shared, revision.Seq)
+			}
 		})
 		return nil
 	})

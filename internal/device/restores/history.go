@@ -42,16 +42,20 @@ func Contradicts(head, known *wire.Cursor) bool {
 	return safe.Compare(positionOf(known), positionOf(head), safe.Position{}) == safe.Diverged
 }
 
-// compare costs one question at most.
-func (k *Keeper) compare(f *tree.Folder, known, head *wire.Cursor) (safe.History, error) {
+// compare costs one question at most. Of an Unknown history it reports whether the servers remember the position's id there.
+// That is not the Same, since an op that is sent again may land on its old position.
+func (k *Keeper) compare(f *tree.Folder, known, head *wire.Cursor) (_ safe.History, remembered bool, _ error) {
 	if history := safe.Compare(positionOf(known), positionOf(head), safe.Position{}); history != safe.Unknown {
-		return history, nil
+		return history, false, nil
 	}
-	reply, err := k.cfg.Remote.History(k.core.Context(), &wire.HistoryRequest{Folder: f.Id, AfterSeq: known.Seq - 1, WithPurged: true})
-	if err != nil || len(reply.Revisions) == 0 {
-		return safe.Unknown, err
+	reply, err := k.cfg.Remote.History(k.core.Context(), &wire.HistoryRequest{Folder: f.Id, AfterSeq: known.Seq - 1, WithPurged: true, Claim: &wire.Claim{Folder: f.Id, Position: known}})
+	standing := reply.GetProof().GetStanding()
+	if standing == wire.Proof_LOST {
+		return safe.Diverged, false, nil
+	} else if remembered = standing == wire.Proof_SHARED; err != nil || len(reply.Revisions) == 0 {
+		return safe.Unknown, remembered, err
 	}
-	return safe.Compare(positionOf(known), positionOf(head), positionOfRevision(reply.Revisions[0])), nil
+	return safe.Compare(positionOf(known), positionOf(head), positionOfRevision(reply.Revisions[0])), remembered, nil
 }
 
 // Confirm fails unless the servers still have the log that a folder has followed. The core is not locked.
@@ -63,7 +67,7 @@ func (k *Keeper) Confirm(f *tree.Folder) error {
 	if err != nil || known == nil || len(reply.Heads) != 1 || atFork && reply.Heads[0].GetSeq() > known.Seq {
 		return ErrUnconfirmed
 	}
-	if history, _ := k.compare(f, known, reply.Heads[0]); history != safe.Same {
+	if history, _, _ := k.compare(f, known, reply.Heads[0]); history != safe.Same {
 		return ErrUnconfirmed
 	}
 	return nil

@@ -34,18 +34,44 @@ func (c *Crossing) stakeIn(revision *wire.Revision) *stake {
 	if e.GetPlace() == nil || e.IsDir() || e.Agreed == nil || e.Saved == nil || e.Unsent != nil || c.core.NamesUnknown(c.Folder) {
 		return nil // A rebuild judges the disk itself.
 	}
-	stored, basis := atStake(e), e.Agreed.Parent
+	stored := atStake(e)
 	switch {
 	case !revision.Deleted && (e.Remote != nil && SameRevision(e.Remote, revision) || entry.SameContent(stored.Content, revision.Content)):
 		return nil
 	case c.core.HasOp(e.Key, tree.Op.SavesContent): // It is on its way to them.
 		return nil
-	case stored != e.Saved:
-		basis = stored.Parent
-	case c.core.IsQueued(e.Key):
-		basis = c.core.OpsOf(e.Key)[0].Op.Parent
 	}
-	return &stake{revision: revision, basis: basis, content: stored.Content}
+	return &stake{revision: revision, basis: c.basisOf(e), content: stored.Content}
+}
+
+// basisOf returns the revision that the content at stake came with.
+func (k *Keeper) basisOf(e tree.File) []byte {
+	if stored := atStake(e); stored != e.Saved {
+		return stored.Parent
+	} else if k.core.IsQueued(e.Key) {
+		return k.core.OpsOf(e.Key)[0].Op.Parent
+	}
+	return e.Agreed.Parent
+}
+
+// Claimed returns what the servers must account for before a synced entry is dropped, or nil for any other.
+func (k *Keeper) Claimed(e tree.File) *wire.Revision {
+	if e.Place == nil || e.Agreed == nil || e.Saved == nil {
+		return nil
+	}
+	return wire.Claimed(e.ID, k.basisOf(e), atStake(e).Content)
+}
+
+// inDoubt picks the revisions that replace saves of this device's which the servers cannot be shown to have had.
+func (c *Crossing) inDoubt(revisions []*wire.Revision) (picked []*wire.Revision) {
+	if c.unproven {
+		tree.InChunks(c.core, revisions, func(revision *wire.Revision) {
+			if c.WorkOn(c.Folder.Key(revision.File)).Seq > c.shared {
+				picked = append(picked, revision)
+			}
+		})
+	}
+	return picked
 }
 
 // atStake is what a file shows, or the whole revision that it keeps while those bytes are coming.

@@ -25,8 +25,10 @@ type Core interface {
 	HasChanged(tree.Key) bool
 	// Follows reports whether a folder has been through the restore of that number, and sent again what that lost.
 	Follows(f *tree.Folder, restored uint64) bool
-	// ForgetPosition has a folder's next connection begin with a snapshot.
-	ForgetPosition(*tree.Folder)
+	// Claimed returns what the servers must account for before an entry is dropped, if anything.
+	Claimed(tree.File) *wire.Revision
+	// ListAnew has a folder's next connection begin with a snapshot, which is judged by the position that it had.
+	ListAnew(*tree.Folder)
 	// Drop removes an entry, and DropBytes its content alone.
 	Drop(tree.Key)
 	DropBytes(k tree.Key, bytes int64)
@@ -43,7 +45,7 @@ type Core interface {
 type facts struct {
 	*entry.Entry
 	queued, sendsBytes, needsJournal bool
-	mayBeLost                        bool // This device wrote it, and the servers have gone back since.
+	mayBeLost                        bool // The servers cannot account for its revision.
 }
 
 type fate int
@@ -68,22 +70,27 @@ func (e facts) fate() fate {
 const (
 	indexLost = "its index is lost, so it cannot tell them from unsent work"
 	inUse     = "their bytes are still in use"
+	unproven  = "the servers have yet to confirm that they have them"
 )
 
-// Run wipes every folder, and may be repeated. restored is the number of the servers' last restore.
-func Run(core Core, restored uint64) *wire.WipeReport {
-	report := &wire.WipeReport{}
+// Run wipes every folder, and may be repeated. It adds the servers' proofs to the order.
+func Run(core Core, servers Servers, order *wire.Wipe) *wire.WipeReport {
+	report, proofs := &wire.WipeReport{}, gatherProofs(core, servers, order)
 	for _, f := range tree.AllFolders(core) {
 		w := wiper{Core: core, report: report, needed: map[uint64]bool{}}
-		var rebuilding bool
+		var failure string
 		core.Locked(func() {
-			if rebuilding, w.wentBack = f.Rebuilding, !core.Follows(f, restored); !rebuilding {
-				core.ForgetPosition(f)
+			switch proof := proofs[f.Id]; {
+			case f.Rebuilding:
+				failure = indexLost
+			case proof == nil:
+				failure = unproven
+			default:
+				w.lacking, w.wentBack = proof.Lacking, proof.Standing == wire.Proof_LOST || !core.Follows(f, order.Restored)
+				core.ListAnew(f)
 			}
 		})
-		if rebuilding {
-			report.Failure = indexLost
-		} else {
+		if report.Failure = cmp.Or(failure, report.Failure); failure == "" {
 			w.folder(f)
 		}
 	}
@@ -108,6 +115,7 @@ type wiper struct {
 	Core
 	report   *wire.WipeReport
 	wentBack bool
+	lacking  []uint64        // As in the proof, sorted.
 	needed   map[uint64]bool // Directories in which something stays, or was.
 }
 
@@ -137,7 +145,9 @@ func (w wiper) folder(f *tree.Folder) {
 }
 
 func (w wiper) entry(e tree.File) {
-	fate := facts{e.Entry, w.IsQueued(e.Key), w.SendsBytes(e.Key), w.NeedsJournal(e), w.wentBack && w.HasChanged(e.Key)}.fate()
+	// With no sign that the servers went back, what they lack has probably expired. As in a snapshot, only its author keeps it.
+	_, lacks := slices.BinarySearch(w.lacking, e.ID)
+	fate := facts{e.Entry, w.IsQueued(e.Key), w.SendsBytes(e.Key), w.NeedsJournal(e), lacks && (w.wentBack || w.HasChanged(e.Key))}.fate()
 	switch {
 	case fate != keep && e.Exists() && w.IsOpen(e.Key): // Its program may yet write, and that would go nowhere.
 		w.report.Failure = cmp.Or(w.report.Failure, inUse)

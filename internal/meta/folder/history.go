@@ -16,6 +16,11 @@ func History(r kv.Reader, request *wire.HistoryRequest) (_ *wire.HistoryReply, e
 	defer kv.Catch(&err)
 	v := view{r, request.Folder}
 	names, reply := newPaths(v.head), &wire.HistoryReply{}
+	if len(request.Claim.GetRevisions()) > wire.MaxClaimed {
+		return nil, rpc.Errorf(rpc.Invalid, "a claim has at most %d revisions", wire.MaxClaimed)
+	} else if request.Claim != nil {
+		reply.Proof = v.prove(request.Claim)
+	}
 	var p page
 	add := func(r *wire.Revision) bool {
 		if reply.More = p.full(); !reply.More && (r.Purge == nil || request.WithPurged) {
