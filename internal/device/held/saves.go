@@ -27,7 +27,16 @@ func (s Span) With(other Span) Span {
 }
 
 // HasSaves reports whether the draft may be the only place that holds a finished save.
-func (r *Record) HasSaves() bool { return r.Held != "" && r.BuiltOn }
+func (r *Record) HasSaves() bool { return r.Held != "" && r.BuiltOn || r.Held == Derived.Reason }
+
+// NoteFinished follows Hold for a draft that its program finished, or fsynced and closed, and that is so a save itself.
+// Only one that was made from a held file is copied before an edit: any other may be waiting for just that.
+func (r *Record) NoteFinished(size int64) {
+	if !r.BuiltOn && r.Held == Derived.Reason {
+		r.saves = Span{0, size}
+	}
+	r.BuiltOn = true
+}
 
 // NoteSave runs when a handle that wrote ends without being cut off.
 func (r *Record) NoteSave(written Span) {

@@ -41,6 +41,9 @@ func (j *Judge) Hold(n Inode, reason string) {
 	if w.Hold(reason); w.LastUse != nil {
 		j.noteHold(n, w.LastUse.program)
 	}
+	if w.Failure == "" && w.Ended.Outcome != finished.Cut && (w.isSynced() || w.Ended == held.Derived) {
+		w.NoteFinished(n.Bytes().Size())
+	}
 	j.judgeReaders(n)
 	w.Failure, w.writers, w.Mapped = "", nil, false
 	w.Ended, w.fsyncs = finished.Verdict{}, finished.Fsyncs{}
@@ -48,7 +51,9 @@ func (j *Judge) Hold(n Inode, reason string) {
 
 // HoldSave is Hold for a draft that has been made of a save, on later evidence.
 func (j *Judge) HoldSave(n Inode, reason string) {
-	n.Draft().Hold(reason)
+	if n.Draft().Hold(reason); reason == held.Derived.Reason {
+		n.Draft().NoteFinished(n.Bytes().Size())
+	}
 	born, _ := j.births.Peek(n.Number())
 	j.noteHold(n, born.author)
 }

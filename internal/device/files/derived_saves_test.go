@@ -1,0 +1,49 @@
+package files_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"vouch/internal/device/files"
+)
+
+var waysToSaveAgain = map[string]func(m *member, name, text string){
+	"overwriting": (*member).write,
+	"renaming":    (*member).replace,
+	"deleting first": func(m *member, name, text string) {
+		_ = m.tryRemoveAll(name)
+		m.write(name, text)
+	},
+	"moving away": func(m *member, name, text string) {
+		_ = m.tryRename(name, name+"~", files.NoReplace)
+		m.write(name, text)
+		_ = m.tryRemoveAll(name + "~")
+	},
+}
+
+func TestASaveThatIsHeldForWhatItWasMadeFromIsNeverDropped(t *testing.T) {
+	for way, save := range waysToSaveAgain {
+		for _, restarts := range []bool{false, true} {
+			t.Run(way, func(t *testing.T) {
+				inBubble(t, func(t *testing.T, s *servers) {
+					a := s.join("a")
+					holdDoc(a)
+					var saves []string
+					for _, line := range []string{" one", " two", " three"} {
+						editor := a.program()
+						saves = append(saves, editor.read("doc")+line)
+						save(editor, "doc", saves[len(saves)-1])
+						if time.Sleep(time.Minute); restarts {
+							a.stop()
+							a.comeBack()
+						}
+						require.Equal(t, 1, a.Status().Held)
+					}
+					require.Equal(t, saves[:2], a.quarantined())
+				})
+			})
+		}
+	}
+}
