@@ -1165,8 +1165,9 @@ func (x *BlockStatusReply) GetCopiesWithoutRoom() uint64 {
 type RepairState struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Peers         []*RepairState_Peer    `protobuf:"bytes,1,rep,name=peers,proto3" json:"peers,omitempty"`
-	Map           []byte                 `protobuf:"bytes,2,opt,name=map,proto3" json:"map,omitempty"`         // The ClusterMap that `unswept` was last brought in line with.
-	Unswept       []byte                 `protobuf:"bytes,3,opt,name=unswept,proto3" json:"unswept,omitempty"` // For each partition, its urgency; zero once swept.
+	Map           []byte                 `protobuf:"bytes,2,opt,name=map,proto3" json:"map,omitempty"`                            // The ClusterMap that `unswept` was last brought in line with.
+	Unswept       []byte                 `protobuf:"bytes,3,opt,name=unswept,proto3" json:"unswept,omitempty"`                    // For each partition, its urgency; zero once swept.
+	ZoneKeys      bool                   `protobuf:"varint,4,opt,name=zone_keys,json=zoneKeys,proto3" json:"zone_keys,omitempty"` // That map was read by ZoneKey, and not with each spelling as a zone.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1220,6 +1221,13 @@ func (x *RepairState) GetUnswept() []byte {
 		return x.Unswept
 	}
 	return nil
+}
+
+func (x *RepairState) GetZoneKeys() bool {
+	if x != nil {
+		return x.ZoneKeys
+	}
+	return false
 }
 
 type RepairState_Peer struct {
@@ -1378,11 +1386,12 @@ const file_blocks_proto_rawDesc = "" +
 	"\vknows_zones\x18\x10 \x01(\bR\n" +
 	"knowsZones\x12&\n" +
 	"\x0fone_zone_blocks\x18\x11 \x01(\x04R\roneZoneBlocks\x12.\n" +
-	"\x13copies_without_room\x18\x12 \x01(\x04R\x11copiesWithoutRoom\"\xaa\x01\n" +
+	"\x13copies_without_room\x18\x12 \x01(\x04R\x11copiesWithoutRoom\"\xc7\x01\n" +
 	"\vRepairState\x12-\n" +
 	"\x05peers\x18\x01 \x03(\v2\x17.vouch.RepairState.PeerR\x05peers\x12\x10\n" +
 	"\x03map\x18\x02 \x01(\fR\x03map\x12\x18\n" +
-	"\aunswept\x18\x03 \x01(\fR\aunswept\x1a@\n" +
+	"\aunswept\x18\x03 \x01(\fR\aunswept\x12\x1b\n" +
+	"\tzone_keys\x18\x04 \x01(\bR\bzoneKeys\x1a@\n" +
 	"\x04Peer\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12$\n" +
 	"\x04seen\x18\x02 \x01(\v2\x10.vouch.StoreMarkR\x04seen*7\n" +

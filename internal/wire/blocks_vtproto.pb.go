@@ -398,6 +398,7 @@ func (m *RepairState) CloneVT() *RepairState {
 		return (*RepairState)(nil)
 	}
 	r := new(RepairState)
+	r.ZoneKeys = m.ZoneKeys
 	if rhs := m.Peers; rhs != nil {
 		tmpContainer := make([]*RepairState_Peer, len(rhs))
 		for k, v := range rhs {
@@ -930,6 +931,9 @@ func (this *RepairState) EqualVT(that *RepairState) bool {
 		return false
 	}
 	if string(this.Unswept) != string(that.Unswept) {
+		return false
+	}
+	if this.ZoneKeys != that.ZoneKeys {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2000,6 +2004,16 @@ func (m *RepairState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ZoneKeys {
+		i--
+		if m.ZoneKeys {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x20
+	}
 	if len(m.Unswept) > 0 {
 		i -= len(m.Unswept)
 		copy(dAtA[i:], m.Unswept)
@@ -2429,6 +2443,9 @@ func (m *RepairState) SizeVT() (n int) {
 	l = len(m.Unswept)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.ZoneKeys {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5012,6 +5029,26 @@ func (m *RepairState) UnmarshalVT(dAtA []byte) error {
 				m.Unswept = []byte{}
 			}
 			iNdEx = postIndex
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ZoneKeys", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ZoneKeys = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7598,6 +7635,26 @@ func (m *RepairState) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Unswept = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ZoneKeys", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ZoneKeys = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

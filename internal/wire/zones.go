@@ -17,3 +17,12 @@ func (s *Server) ZoneKey() string {
 		return unicode.ToLower(unicode.ToUpper(r))
 	}, norm.NFKC.String(s.GetZone()))
 }
+
+// SpellAZoneTwice reports whether some of the servers have one zone under different names.
+func SpellAZoneTwice(servers []*Server) bool {
+	spellings, zones := map[string]bool{}, map[string]bool{}
+	for _, server := range servers {
+		spellings[server.GetZone()], zones[server.ZoneKey()] = true, true
+	}
+	return len(spellings) > len(zones)
+}

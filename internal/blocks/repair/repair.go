@@ -91,6 +91,11 @@ func New(cfg Config) (*Repairer, error) {
 	}
 	r := &Repairer{cfg: cfg, boot: cfg.Store.Mark().Boot, peers: map[string]*peer{}, swept: placement.New(&cluster)}
 	copy(r.unswept.waiting[:], state.Unswept)
+	if !state.ZoneKeys && wire.SpellAZoneTwice(r.swept.Servers) { // Any block may have other homes now.
+		for _, p := range r.occupied() {
+			r.unswept.raise(p, moved)
+		}
+	}
 	r.peer(cfg.Name)
 	r.peer(anyone)
 	for _, saved := range state.Peers {
@@ -106,7 +111,7 @@ func (r *Repairer) save() error {
 	r.saving.Lock()
 	defer r.saving.Unlock()
 	r.mu.Lock()
-	state := &wire.RepairState{Unswept: r.unswept.encode()}
+	state := &wire.RepairState{Unswept: r.unswept.encode(), ZoneKeys: true}
 	for _, name := range slices.Sorted(maps.Keys(r.peers)) {
 		state.Peers = append(state.Peers, &wire.RepairState_Peer{Name: name, Seen: r.peers[name].seen})
 	}

@@ -156,3 +156,32 @@ func TestAServerAtItsLimitGetsNoStandInAndSecondCopiesFirst(t *testing.T) {
 	s.repairer.paySlow(t.Context(), "b", s.repairer.peer("b"))
 	require.Len(t, s.holds["b"], len(keys)+20)
 }
+
+func TestCopiesThatSpellingsPutInOneZoneAreSpreadOnceAfterAnUpgrade(t *testing.T) {
+	s := newZonedScene(t, "uvwyz")
+	s.store(300)
+	s.work()
+	keys, store := s.localKeys(), s.repairer.cfg.Store
+	restart := func() {
+		var err error
+		s.repairer, err = New(s.repairer.cfg)
+		require.NoError(t, err)
+		s.work()
+	}
+	s.changeMap(func(m *wire.ClusterMap) { m.Servers[0].Zone, m.Servers[1].Zone, m.Servers[2].Zone = "x", "X", "x " })
+	var state wire.RepairState
+	raw, err := store.Note(stateNote)
+	require.NoError(t, err)
+	require.NoError(t, state.UnmarshalVT(raw))
+	earlier := &wire.RepairState{Peers: state.Peers}
+	earlier.Map, _ = s.layout.Map.MarshalVT()
+	raw, _ = earlier.MarshalVT()
+	require.NoError(t, store.SetNote(stateNote, raw))
+
+	restart()
+	for _, key := range keys {
+		require.True(t, s.holds["d"][key] || s.holds["e"][key])
+	}
+	restart()
+	require.Zero(t, s.probed)
+}

@@ -22,11 +22,11 @@ func LacksReplicas(m *wire.ClusterMap) bool {
 // IsMisplaced reports a group that an earlier format spread over two spellings of one zone, and that can do better.
 func IsMisplaced(m *wire.ClusterMap, format uint32) bool {
 	isMisled := func(group *wire.Group) bool {
-		spellings, zones := map[string]bool{}, map[string]bool{}
+		var members []*wire.Server
 		for _, name := range group.Servers {
-			spellings[m.Server(name).GetZone()], zones[m.Server(name).ZoneKey()] = true, true
+			members = append(members, m.Server(name))
 		}
-		return len(spellings) > len(zones)
+		return wire.SpellAZoneTwice(members)
 	}
 	if format < formats.ZoneKeys || !slices.ContainsFunc(m.GetGroups(), isMisled) {
 		return false
