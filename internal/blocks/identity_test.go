@@ -106,3 +106,27 @@ func TestADiskOfALaterRestoreIsRefusedAndOneOfAnEarlierIsTaken(t *testing.T) {
 	c.start(n)
 	c.awaitReady(n)
 }
+
+func TestARehearsalLeavesTheRealClustersDiskAsItWas(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3, nil)
+	c.meta.edit(func(m *wire.ClusterMap) { m.Servers[1].PublicKey = []byte("real") })
+	c.save(10, 100)
+	c.eventually("repair has settled", c.settled)
+	n := c.nodes[0]
+	n.stop()
+	c.meta.edit(func(m *wire.ClusterMap) {
+		m.Restore, m.Servers[1].PublicKey = &wire.Restore{Number: 7, EmptyDisks: true}, []byte("rehearsed")
+	})
+	server, err := open(Config{
+		Name: n.Name, FS: n.disk.Boot(), IndexFS: n.index, Dialer: c.trust.Dialer(identity.Block, n.Name), Logger: slog.New(slog.DiscardHandler),
+	}, c.meta)
+	require.NoError(t, err)
+	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
+	defer cancel()
+	require.ErrorContains(t, server.Run(ctx), "--take-disks")
+
+	c.meta.edit(func(m *wire.ClusterMap) { m.Restore, m.Servers[1].PublicKey = nil, []byte("real") })
+	c.start(n)
+	c.awaitReady(n)
+}

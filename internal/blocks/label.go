@@ -17,7 +17,7 @@ import (
 
 // Another cluster's blocks are all garbage here, so collection would erase its disk. A disk therefore
 // says whose it is, in a file of two hashes: that of the cluster's first authority, and that of the first hash.
-// A restored cluster keeps its authority, and so may keep the disks that survived.
+// A restored cluster keeps its authority, so its label is the same, and the last map that a disk knew tells the two apart.
 
 const (
 	labelFile = "cluster"
@@ -31,7 +31,7 @@ func labelOf(owner wire.Hash) []byte {
 func (s *Server) ownLabel() []byte { return labelOf(wire.Sum(s.cfg.Dialer.Credentials.Cluster())) }
 
 func (s *Server) errForeign() error {
-	return fmt.Errorf("%s belongs to another cluster; empty it, or use that cluster's settings", s.cfg.FS.Path(""))
+	return fmt.Errorf("%s belongs to another cluster; use that cluster's settings, or give this server an empty directory", s.cfg.FS.Path(""))
 }
 
 // checkLabel refuses another cluster's disk. A label that has rotted counts as none.
@@ -54,9 +54,10 @@ func (s *Server) checkLabel() (labelled bool, _ error) {
 }
 
 // adopt labels a disk, unless the last map that it knew shows that it is another cluster's.
-// A later restore, such as a rehearsal, is another: it has the same label, but no delete here could pass its stamps.
+// A later restore, such as a rehearsal, is another: no delete here could pass its stamps. So is the cluster that
+// this one was restored from, unless an administrator has given it up.
 func (s *Server) adopt(ctx context.Context, last *wire.ClusterMap, labelled bool) error {
-	if (!labelled || last.GetRestore() != nil) && !mayList(last, s.cfg.Dialer.Credentials.Peer().Key) {
+	if !mayList(last, s.cfg.Dialer.Credentials.Peer().Key) {
 		for s.meta.Map() == nil {
 			if !clock.Sleep(ctx, mapPause) {
 				return nil
@@ -66,6 +67,9 @@ func (s *Server) adopt(ctx context.Context, last *wire.ClusterMap, labelled bool
 		related := labelled || slices.ContainsFunc(now.KeysSoFar(), func(key []byte) bool { return mayList(last, key) })
 		if !related || last.Restore.GetNumber() > now.Restore.GetNumber() {
 			return s.errForeign()
+		} else if last.Restore.GetNumber() < now.Restore.GetNumber() && now.Restore.EmptyDisks {
+			return fmt.Errorf("%s belongs to another cluster, from which this one was restored; give this server an empty directory. "+
+				"If that cluster is lost for good, 'vouch admin restore init --take-disks' makes one that keeps its disks", s.cfg.FS.Path(""))
 		}
 	}
 	if labelled {

@@ -57,8 +57,8 @@ func (a *Admin) restoring() (r restoring, _ error) {
 	return r, nil
 }
 
-// InitRestore is Create for a cluster that is to begin from a backup.
-func InitRestore(ctx context.Context, dir string, plan Plan, archive *backup.Archive, m *backup.Manifest, authority *identity.Authority) error {
+// InitRestore is Create for a cluster that is to begin from a backup. With takeDisks, its block servers may take over those of the lost one.
+func InitRestore(ctx context.Context, dir string, plan Plan, archive *backup.Archive, m *backup.Manifest, authority *identity.Authority, takeDisks bool) error {
 	lost, err := archive.Map(ctx, m)
 	if err != nil {
 		return err
@@ -87,7 +87,7 @@ func InitRestore(ctx context.Context, dir string, plan Plan, archive *backup.Arc
 		return err
 	}
 	founding.Restore = backup.NewRestore(m, lost, time.Now())
-	founding.Version = founding.Restore.Number
+	founding.Version, founding.Restore.EmptyDisks = founding.Restore.Number, !takeDisks
 	if err := plan.write(dir, founding, authority); err != nil {
 		return err
 	}

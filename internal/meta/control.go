@@ -26,11 +26,10 @@ const maxNoteBytes, largeCommandBytes = 4096, 4096
 // controlGroup is the control group's machine. It outlives the host's
 // reopening of it, since it caches nothing but a signal for watchers.
 type controlGroup struct {
-	server    *Server
-	reign     reign
-	founded   atomic.Bool
-	witnessed atomic.Bool                   // A block server has seen nothing that this server lacks.
-	checked   atomic.Pointer[wire.Recovery] // What the state is known to have taken in.
+	server  *Server
+	reign   reign
+	founded atomic.Bool
+	checked atomic.Pointer[wire.Recovery] // What the state is known to have taken in.
 	// large commands go one at a time, since gateways' leases wait for all that is in the log to be applied.
 	large *semaphore.Weighted
 

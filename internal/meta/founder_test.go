@@ -10,12 +10,16 @@ import (
 
 	"vouch/internal/identity"
 	"vouch/internal/meta/control"
+	"vouch/internal/meta/metaclient"
 	"vouch/internal/rpc/rpctest"
 	"vouch/internal/wire"
 )
 
 func TestASoleVoterChangesNothingUntilABlockServerHasVouchedForIt(t *testing.T) {
-	t.Parallel()
+	rpctest.Simulate(t, testASoleVoter)
+}
+
+func testASoleVoter(t *testing.T) {
 	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
 	defer cancel()
 	c := &cluster{t: t, ctx: ctx, trust: rpctest.NewTrust(t), nodes: map[string]*node{}}
@@ -43,4 +47,25 @@ func TestASoleVoterChangesNothingUntilABlockServerHasVouchedForIt(t *testing.T) 
 	_, err = c.client(identity.Block, "block3").Mark(ctx, wire.ControlGroup)
 	require.NoError(t, err)
 	c.newFolder("art")
+
+	c.change(&wire.Change{PutServers: []*wire.Server{blockServer("block3")}})
+	marked := c.client(identity.Block, "block2")
+	_, err = marked.Mark(ctx, wire.ControlGroup)
+	require.NoError(t, err)
+	founder.stop()
+	c.restart(founder)
+	blank := c.client(identity.Block, "block1")
+	for _, witness := range []*metaclient.Client{blank, blank, marked} {
+		_, err = witness.Mark(ctx, wire.ControlGroup)
+		require.NoError(t, err)
+	}
+	c.eventually(func() bool {
+		server, err := c.admin.Server("meta1")
+		require.NoError(t, err)
+		_, err = wire.MetaChange.Do(ctx, server, &wire.Change{Id: make([]byte, wire.IDSize), CreateFolders: []string{"film"}})
+		require.Error(t, err, "as many are silent as vouch")
+		return strings.Contains(err.Error(), "until a block server confirms")
+	}, "a refusal")
+	c.change(&wire.Change{RemoveServers: []string{"block3"}})
+	c.newFolder("film")
 }

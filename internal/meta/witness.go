@@ -4,6 +4,7 @@ import (
 	"context"
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"sync/atomic"
 
 	"vouch/internal/identity"
@@ -73,7 +74,10 @@ func (s *Server) witness(ctx context.Context, conn *rpc.Conn, request *wire.Witn
 	if !t.hasSeen && !history.Excuses(t.mark, request.Seen) {
 		return nil, s.halt(request.Group, conn.Peer().Name, request.Seen)
 	} else if request.Group == wire.ControlGroup && conn.Peer().Role == identity.Block {
-		s.control.witnessed.Store(true)
+		s.witnesses.hear(conn.Peer().Name, request.Seen != nil)
+		if !s.isVouchedFor() && request.Seen == nil { // It would take a mark from this history, and then vouch by it.
+			return &wire.WitnessReply{Lacks: !t.hasAsked}, nil
+		}
 	}
 	switch {
 	case t.mark.Reign == 0:
@@ -91,21 +95,63 @@ func (s *Server) witness(ctx context.Context, conn *rpc.Conn, request *wire.Witn
 	return s.witness(ctx, conn, request)
 }
 
-// checkWitnessed keeps a sole voter from acknowledging an administrator's command before a block server has vouched
-// for its history, which may be from before the cluster grew. Block servers can always be added, in case all are lost.
+// witnesses are the block servers that have seen nothing which this server lacks.
+type witnesses struct {
+	heard        sync.Map // By name: whether it had seen anything at all.
+	some, enough atomic.Bool
+}
+
+func (w *witnesses) hear(name string, hadMark bool) {
+	w.heard.LoadOrStore(name, hadMark)
+	w.some.Store(true)
+}
+
+// outnumber reports whether all of some block servers have been heard, or more vouch than are silent. An empty disk does neither.
+func (w *witnesses) outnumber(servers []*wire.Server) bool {
+	vouch, silent := 0, 0
+	for _, server := range servers {
+		if hadMark, heard := w.heard.Load(server.Name); heard && hadMark.(bool) {
+			vouch++
+		} else if !heard && server.Role == string(identity.Block) {
+			silent++
+		}
+	}
+	return silent == 0 || vouch > silent
+}
+
+// isVouchedFor is false while a sole voter's history may be from before the cluster grew.
+// One that has yet to be used, or to be opened after a restore, has no witness to wait for.
+func (s *Server) isVouchedFor() bool {
+	w, m := &s.witnesses, s.peers.Map()
+	if w.enough.Load() || len(s.host.Group(wire.ControlGroup).Voters) > 1 || len(m.Addresses(identity.Block)) == 0 {
+		return true
+	}
+	unused, _ := view(s, wire.ControlGroup, control.Unused)
+	if w.some.Load() && (unused || m.Restore != nil && len(m.Addresses(identity.Gateway)) == 0) || w.outnumber(m.Servers) {
+		w.enough.Store(true)
+	}
+	return w.enough.Load()
+}
+
+// checkWitnessed keeps a sole voter from acknowledging an administrator's command before block servers have vouched
+// for its history. Those can always be added and removed, in case they are lost.
 func (s *Server) checkWitnessed(change *wire.Change) error {
-	if s.control.witnessed.Load() || len(s.host.Group(wire.ControlGroup).Voters) > 1 || len(s.peers.Map().Addresses(identity.Block)) == 0 {
+	if s.isVouchedFor() {
 		return nil
 	}
-	added := change.GetPutServers()
-	if len(added) > 0 && len(added) == change.Items() && !slices.ContainsFunc(added, func(a *wire.Server) bool { return a.Role != string(identity.Block) }) {
+	named := slices.Clone(change.GetPutServers())
+	for _, name := range change.GetRemoveServers() {
+		named = append(named, s.peers.Map().Server(name))
+	}
+	if len(named) > 0 && len(named) == change.Items() && !slices.ContainsFunc(named, func(a *wire.Server) bool { return a.GetRole() != string(identity.Block) }) {
 		return nil
 	}
-	return rpc.Errorf(rpc.Unavailable, "%s is the only metadata server, and changes nothing until a block server confirms that it is up to date: start one", s.cfg.Name)
+	return rpc.Errorf(rpc.Unavailable, "%s is the only metadata server, and changes nothing until a block server confirms that it is up to date, "+
+		"and more do so than are down: start them, or remove those that are dead", s.cfg.Name)
 }
 
 func (s *Server) halt(group uint32, witness string, seen *wire.HistoryMark) error {
-	loss := consensus.Loss{Witness: witness, Term: seen.Term, Voters: seen.Voters}
+	loss := consensus.Loss{Witness: witness, Term: seen.Term, Index: seen.Index, Voters: seen.Voters}
 	if group == wire.ControlGroup {
 		var err error
 		if loss.Empty, err = view(s, group, control.Unused); err != nil {

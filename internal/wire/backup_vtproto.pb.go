@@ -27,6 +27,7 @@ func (m *Restore) CloneVT() *Restore {
 	r.Number = m.Number
 	r.FolderBase = m.FolderBase
 	r.Authority = m.Authority
+	r.EmptyDisks = m.EmptyDisks
 	if rhs := m.Backup; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -220,6 +221,9 @@ func (this *Restore) EqualVT(that *Restore) bool {
 	if this.Authority != that.Authority {
 		return false
 	}
+	if this.EmptyDisks != that.EmptyDisks {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -400,6 +404,16 @@ func (m *Restore) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.EmptyDisks {
+		i--
+		if m.EmptyDisks {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x30
 	}
 	if m.Authority != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Authority))
@@ -734,6 +748,9 @@ func (m *Restore) SizeVT() (n int) {
 	if m.Authority != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Authority))
 	}
+	if m.EmptyDisks {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -991,6 +1008,26 @@ func (m *Restore) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EmptyDisks", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.EmptyDisks = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1781,6 +1818,26 @@ func (m *Restore) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EmptyDisks", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.EmptyDisks = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -116,8 +116,10 @@ type RaftRecord struct {
 	Commit        uint64                 `protobuf:"varint,3,opt,name=commit,proto3" json:"commit,omitempty"`                        // A lower bound.
 	StartTerm     uint64                 `protobuf:"varint,4,opt,name=start_term,json=startTerm,proto3" json:"start_term,omitempty"` // The log holds what follows this entry.
 	StartIndex    uint64                 `protobuf:"varint,5,opt,name=start_index,json=startIndex,proto3" json:"start_index,omitempty"`
-	Lost          bool                   `protobuf:"varint,6,opt,name=lost,proto3" json:"lost,omitempty"`                           // The disk was lost, and the replica has not yet caught up.
-	RemovedBy     *RaftMembers           `protobuf:"bytes,7,opt,name=removed_by,json=removedBy,proto3" json:"removed_by,omitempty"` // Set once the replica has left and been erased.
+	Lost          bool                   `protobuf:"varint,6,opt,name=lost,proto3" json:"lost,omitempty"`                               // The disk was lost, and the replica has not yet caught up.
+	RemovedBy     *RaftMembers           `protobuf:"bytes,7,opt,name=removed_by,json=removedBy,proto3" json:"removed_by,omitempty"`     // Set once the replica has left and been erased.
+	MissedTerm    uint64                 `protobuf:"varint,8,opt,name=missed_term,json=missedTerm,proto3" json:"missed_term,omitempty"` // An entry that a witness has seen, and has lately found the group to lack.
+	MissedIndex   uint64                 `protobuf:"varint,9,opt,name=missed_index,json=missedIndex,proto3" json:"missed_index,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -201,6 +203,20 @@ func (x *RaftRecord) GetRemovedBy() *RaftMembers {
 	return nil
 }
 
+func (x *RaftRecord) GetMissedTerm() uint64 {
+	if x != nil {
+		return x.MissedTerm
+	}
+	return 0
+}
+
+func (x *RaftRecord) GetMissedIndex() uint64 {
+	if x != nil {
+		return x.MissedIndex
+	}
+	return 0
+}
+
 type RaftEntry struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	Term           uint64                 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
@@ -269,9 +285,13 @@ type RaftReport struct {
 	LastTerm      uint64                 `protobuf:"varint,3,opt,name=last_term,json=lastTerm,proto3" json:"last_term,omitempty"`
 	LastIndex     uint64                 `protobuf:"varint,4,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
 	Lost          bool                   `protobuf:"varint,5,opt,name=lost,proto3" json:"lost,omitempty"`
-	Members       *RaftMembers           `protobuf:"bytes,6,opt,name=members,proto3" json:"members,omitempty"`   // The newest known to be committed.
-	Proposed      []*RaftMembers         `protobuf:"bytes,7,rep,name=proposed,proto3" json:"proposed,omitempty"` // Later ones in the log.
-	Before        *RaftReport            `protobuf:"bytes,8,opt,name=before,proto3" json:"before,omitempty"`     // What it would have said as its disk failed, if the process has lasted since.
+	Members       *RaftMembers           `protobuf:"bytes,6,opt,name=members,proto3" json:"members,omitempty"`                          // The newest known to be committed.
+	Proposed      []*RaftMembers         `protobuf:"bytes,7,rep,name=proposed,proto3" json:"proposed,omitempty"`                        // Later ones in the log.
+	Before        *RaftReport            `protobuf:"bytes,8,opt,name=before,proto3" json:"before,omitempty"`                            // What it would have said as its disk failed, if the process has lasted since.
+	CommitTerm    uint64                 `protobuf:"varint,9,opt,name=commit_term,json=commitTerm,proto3" json:"commit_term,omitempty"` // The last entry that it knows to be committed.
+	CommitIndex   uint64                 `protobuf:"varint,10,opt,name=commit_index,json=commitIndex,proto3" json:"commit_index,omitempty"`
+	MissedTerm    uint64                 `protobuf:"varint,11,opt,name=missed_term,json=missedTerm,proto3" json:"missed_term,omitempty"` // As in its record.
+	MissedIndex   uint64                 `protobuf:"varint,12,opt,name=missed_index,json=missedIndex,proto3" json:"missed_index,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -360,6 +380,34 @@ func (x *RaftReport) GetBefore() *RaftReport {
 		return x.Before
 	}
 	return nil
+}
+
+func (x *RaftReport) GetCommitTerm() uint64 {
+	if x != nil {
+		return x.CommitTerm
+	}
+	return 0
+}
+
+func (x *RaftReport) GetCommitIndex() uint64 {
+	if x != nil {
+		return x.CommitIndex
+	}
+	return 0
+}
+
+func (x *RaftReport) GetMissedTerm() uint64 {
+	if x != nil {
+		return x.MissedTerm
+	}
+	return 0
+}
+
+func (x *RaftReport) GetMissedIndex() uint64 {
+	if x != nil {
+		return x.MissedIndex
+	}
+	return 0
 }
 
 // RaftMessage is an inquiry, a report, or a message of the Raft library.
@@ -836,7 +884,7 @@ const file_replica_proto_rawDesc = "" +
 	"\blearners\x18\x04 \x03(\tR\blearners\x12\x1f\n" +
 	"\vmap_version\x18\x05 \x01(\x04R\n" +
 	"mapVersion\x12\x19\n" +
-	"\balone_in\x18\x06 \x01(\x04R\aaloneIn\"\xd3\x01\n" +
+	"\balone_in\x18\x06 \x01(\x04R\aaloneIn\"\x97\x02\n" +
 	"\n" +
 	"RaftRecord\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x12\n" +
@@ -848,11 +896,14 @@ const file_replica_proto_rawDesc = "" +
 	"startIndex\x12\x12\n" +
 	"\x04lost\x18\x06 \x01(\bR\x04lost\x121\n" +
 	"\n" +
-	"removed_by\x18\a \x01(\v2\x12.vouch.RaftMembersR\tremovedBy\"\\\n" +
+	"removed_by\x18\a \x01(\v2\x12.vouch.RaftMembersR\tremovedBy\x12\x1f\n" +
+	"\vmissed_term\x18\b \x01(\x04R\n" +
+	"missedTerm\x12!\n" +
+	"\fmissed_index\x18\t \x01(\x04R\vmissedIndex\"\\\n" +
 	"\tRaftEntry\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12'\n" +
 	"\x0fchanges_members\x18\x02 \x01(\bR\x0echangesMembers\x12\x12\n" +
-	"\x04data\x18\x03 \x01(\fR\x04data\"\x93\x02\n" +
+	"\x04data\x18\x03 \x01(\fR\x04data\"\x9b\x03\n" +
 	"\n" +
 	"RaftReport\x12\x18\n" +
 	"\ainquiry\x18\x01 \x01(\x04R\ainquiry\x12\x12\n" +
@@ -863,7 +914,14 @@ const file_replica_proto_rawDesc = "" +
 	"\x04lost\x18\x05 \x01(\bR\x04lost\x12,\n" +
 	"\amembers\x18\x06 \x01(\v2\x12.vouch.RaftMembersR\amembers\x12.\n" +
 	"\bproposed\x18\a \x03(\v2\x12.vouch.RaftMembersR\bproposed\x12)\n" +
-	"\x06before\x18\b \x01(\v2\x11.vouch.RaftReportR\x06before\"\x8a\x03\n" +
+	"\x06before\x18\b \x01(\v2\x11.vouch.RaftReportR\x06before\x12\x1f\n" +
+	"\vcommit_term\x18\t \x01(\x04R\n" +
+	"commitTerm\x12!\n" +
+	"\fcommit_index\x18\n" +
+	" \x01(\x04R\vcommitIndex\x12\x1f\n" +
+	"\vmissed_term\x18\v \x01(\x04R\n" +
+	"missedTerm\x12!\n" +
+	"\fmissed_index\x18\f \x01(\x04R\vmissedIndex\"\x8a\x03\n" +
 	"\vRaftMessage\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x12\n" +
 	"\x04type\x18\x02 \x01(\x05R\x04type\x12\x12\n" +

@@ -62,6 +62,8 @@ func (m *RaftRecord) CloneVT() *RaftRecord {
 	r.StartIndex = m.StartIndex
 	r.Lost = m.Lost
 	r.RemovedBy = m.RemovedBy.CloneVT()
+	r.MissedTerm = m.MissedTerm
+	r.MissedIndex = m.MissedIndex
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -108,6 +110,10 @@ func (m *RaftReport) CloneVT() *RaftReport {
 	r.Lost = m.Lost
 	r.Members = m.Members.CloneVT()
 	r.Before = m.Before.CloneVT()
+	r.CommitTerm = m.CommitTerm
+	r.CommitIndex = m.CommitIndex
+	r.MissedTerm = m.MissedTerm
+	r.MissedIndex = m.MissedIndex
 	if rhs := m.Proposed; rhs != nil {
 		tmpContainer := make([]*RaftMembers, len(rhs))
 		for k, v := range rhs {
@@ -372,6 +378,12 @@ func (this *RaftRecord) EqualVT(that *RaftRecord) bool {
 	if !this.RemovedBy.EqualVT(that.RemovedBy) {
 		return false
 	}
+	if this.MissedTerm != that.MissedTerm {
+		return false
+	}
+	if this.MissedIndex != that.MissedIndex {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -449,6 +461,18 @@ func (this *RaftReport) EqualVT(that *RaftReport) bool {
 		}
 	}
 	if !this.Before.EqualVT(that.Before) {
+		return false
+	}
+	if this.CommitTerm != that.CommitTerm {
+		return false
+	}
+	if this.CommitIndex != that.CommitIndex {
+		return false
+	}
+	if this.MissedTerm != that.MissedTerm {
+		return false
+	}
+	if this.MissedIndex != that.MissedIndex {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -806,6 +830,16 @@ func (m *RaftRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.MissedIndex != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MissedIndex))
+		i--
+		dAtA[i] = 0x48
+	}
+	if m.MissedTerm != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MissedTerm))
+		i--
+		dAtA[i] = 0x40
+	}
 	if m.RemovedBy != nil {
 		size, err := m.RemovedBy.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -938,6 +972,26 @@ func (m *RaftReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.MissedIndex != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MissedIndex))
+		i--
+		dAtA[i] = 0x60
+	}
+	if m.MissedTerm != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MissedTerm))
+		i--
+		dAtA[i] = 0x58
+	}
+	if m.CommitIndex != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CommitIndex))
+		i--
+		dAtA[i] = 0x50
+	}
+	if m.CommitTerm != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CommitTerm))
+		i--
+		dAtA[i] = 0x48
 	}
 	if m.Before != nil {
 		size, err := m.Before.MarshalToSizedBufferVT(dAtA[:i])
@@ -1507,6 +1561,12 @@ func (m *RaftRecord) SizeVT() (n int) {
 		l = m.RemovedBy.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.MissedTerm != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.MissedTerm))
+	}
+	if m.MissedIndex != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.MissedIndex))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1565,6 +1625,18 @@ func (m *RaftReport) SizeVT() (n int) {
 	if m.Before != nil {
 		l = m.Before.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.CommitTerm != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.CommitTerm))
+	}
+	if m.CommitIndex != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.CommitIndex))
+	}
+	if m.MissedTerm != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.MissedTerm))
+	}
+	if m.MissedIndex != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.MissedIndex))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2118,6 +2190,44 @@ func (m *RaftRecord) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MissedTerm", wireType)
+			}
+			m.MissedTerm = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MissedTerm |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MissedIndex", wireType)
+			}
+			m.MissedIndex = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MissedIndex |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2495,6 +2605,82 @@ func (m *RaftReport) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CommitTerm", wireType)
+			}
+			m.CommitTerm = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CommitTerm |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CommitIndex", wireType)
+			}
+			m.CommitIndex = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CommitIndex |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MissedTerm", wireType)
+			}
+			m.MissedTerm = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MissedTerm |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MissedIndex", wireType)
+			}
+			m.MissedIndex = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MissedIndex |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4026,6 +4212,44 @@ func (m *RaftRecord) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MissedTerm", wireType)
+			}
+			m.MissedTerm = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MissedTerm |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MissedIndex", wireType)
+			}
+			m.MissedIndex = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MissedIndex |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4400,6 +4624,82 @@ func (m *RaftReport) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CommitTerm", wireType)
+			}
+			m.CommitTerm = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CommitTerm |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CommitIndex", wireType)
+			}
+			m.CommitIndex = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CommitIndex |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MissedTerm", wireType)
+			}
+			m.MissedTerm = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MissedTerm |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MissedIndex", wireType)
+			}
+			m.MissedIndex = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MissedIndex |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -26,7 +26,7 @@ A delete carries the collector's mark, and a block server has the shard confirm 
 A script that had passed showed it. With the blocks gone back as well, the stop protected nothing. Test: `cold-backup-is-served` in `test/issues`.
 
 **Left.** If the witnesses go back too, or all lose power within two seconds of the first lost commit, only devices can tell. They send their own work again, and [raise an alarm](every-server-rolled-back.md).
-A stopped group has already held elections, so putting the newer disks back after that is no sure way out.
+A stopped group has already held elections, so putting the newer disks back after that lost their commits, which was [a bug of its own](servers-gave-up-good-disks.md).
 
 **Cost.** One more key written by each command, and about 30 bytes kept for each election. A call for each group and witness every second, and one round trip after a change of leader.
 A block server that cannot reach the metadata deletes nothing. Rolling the metadata back on purpose now needs `cluster recover`.

@@ -12,7 +12,7 @@ A label alone would leave every disk of the last release open to the same mistak
 An unlabelled disk is adopted if that map shares a key with the present one, or with the servers that a restore lost, or has no keys. At first any cluster that had ever been restored adopted it, and a model testing the fix lost a stranger's disk that way.
 Then only one that was not yet open did, which refused a kept disk that started later. The restore now carries the lost servers' keys.
 
-**Left.** A restored cluster shares the lost one's authority on purpose, so that surviving disks can be kept. It therefore takes the disks of the cluster that it was restored from.
+A restored cluster shares the lost one's authority, and so still took its disks, which was [a bug of its own](servers-gave-up-good-disks.md).
 
 **Cost.** One file of 64 bytes, which earlier releases ignore.
 

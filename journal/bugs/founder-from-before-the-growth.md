@@ -19,6 +19,6 @@ and any time limit would leave the same hole.
 So now neither can a change: a sole voter refuses administrators until a block server has shown it a mark that it has. Gateways do not count, since they keep none across a restart.
 Making the administrator's directory the witness was rejected, because one that has not been used since the growth knows nothing.
 
-**Left.** Adding a block server is exempt, or a cluster that had lost them all could never get another. A block server with an empty disk vouches for any history.
+Adding a block server is exempt, or a cluster that had lost them all could never get another. One with an empty disk vouched for any history, which was [a bug of its own](servers-gave-up-good-disks.md).
 
 **Tests.** The two `founders-` scripts in `test/issues`, `TestASoleVoterChangesNothingUntilABlockServerHasVouchedForIt` and `TestAWitnessKeepsTheMarkOfTheHistoryThatGoesOn`.

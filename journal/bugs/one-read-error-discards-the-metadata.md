@@ -10,6 +10,6 @@
 
 **Rejected.** Counting failed openings: a bad sector in cold data fails none, and only the scrub meets it.
 
-**Cost.** Healing a bad sector begins 30 s later, and one read of the database. A passing error costs that read too. Shared storage that fails reads for over 30 s while it takes writes still looks like damage.
+**Cost.** Healing a bad sector begins 30 s later, and one read of the database. A passing error costs that read too. Shared storage that fails reads for over 30 s while it takes writes still looks like damage, so such a database is [taken back](servers-gave-up-good-disks.md).
 
 **Tests.** `TestAReadErrorThatPassesOnEveryServerLosesNothing`, `TestOnlyAFileThatStaysUnreadableOnAWorkingDiskIsDamage`. With real processes and the same injection, nothing is rebuilt.

@@ -10,6 +10,6 @@
 
 **Cost.** A pack with an unreadable block that no server or device can supply keeps its room.
 
-**Left.** A rebuild of the index steps over what it cannot read, and that then counts as garbage. The server's mark shows the loss, so its peers send those blocks again. Refusing to start was rejected: one bad sector would take out the whole disk.
+A rebuild of the index still took what it could not read for garbage, which was [a bug of its own](servers-gave-up-good-disks.md). Refusing to start was rejected: one bad sector would take out the whole disk.
 
 **Tests.** `TestARewriteKeepsWhatTheDiskCannotReadJustNow`, `TestAPackThatCannotBeReadGoesOnceItsBlocksAreMended`.

@@ -14,7 +14,8 @@ type packInfo struct {
 	size    int64 // How much of it has been indexed.
 	live    int64 // The bytes of the records that entries rely on.
 	copies  int64
-	writing bool // Not stored.
+	unread  int64 // As in its survey. No entry names the blocks there, so the pack stays.
+	writing bool  // Not stored.
 	// stranded is live, as of a rewrite that could not read those bytes. Not stored.
 	stranded int64
 }
@@ -22,13 +23,13 @@ type packInfo struct {
 func (p *packInfo) dead() int64 { return p.size - p.live }
 
 func (p *packInfo) encode() []byte {
-	return appendNumbers(nil, uint64(p.id.lane), p.id.boot, uint64(p.size), uint64(p.live), uint64(p.copies), uint64(p.id.version))
+	return appendNumbers(nil, uint64(p.id.lane), p.id.boot, uint64(p.size), uint64(p.live), uint64(p.copies), uint64(p.id.version), uint64(p.unread))
 }
 
 func parsePackInfo(key, value []byte) *packInfo {
-	n := numbers(value, 6)
+	n := numbers(value, 7)
 	id := packID{number: uint32(binary.BigEndian.Uint64(key)), lane: int(n[0]), boot: n[1], version: max(1, int(n[5]))}
-	return &packInfo{id: id, size: int64(n[2]), live: int64(n[3]), copies: int64(n[4])}
+	return &packInfo{id: id, size: int64(n[2]), live: int64(n[3]), copies: int64(n[4]), unread: int64(n[6])}
 }
 
 // change is one atomic step of the index. Nothing happens until all of it is known.

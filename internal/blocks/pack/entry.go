@@ -68,6 +68,7 @@ type record struct {
 	moved uint32
 	// replayed records may come in any order, so a stamp can precede its block.
 	replayed bool
+	unread   bool // Its data needed checking, and the disk would not read it.
 	// isNew says that the block had no entry when Store.changes stood at changes.
 	isNew   bool
 	changes uint64
@@ -80,7 +81,7 @@ func (e entry) after(r *record, pack uint32, now time.Time) entry {
 	case !e.exists() && !r.replayed && (r.moved != 0 || r.kind == kindStamp):
 		return e // It was deleted while the record was being written.
 	case r.kind.holdsBlock() && (r.moved == 0 || r.moved == e.pack):
-		e.pack, e.offset, e.length, e.compressed, e.rotten = pack, r.offset, r.length, r.kind == kindCompressed, false
+		e.pack, e.offset, e.length, e.compressed, e.rotten = pack, r.offset, r.length, r.kind == kindCompressed, r.unread
 	case r.moved != 0 && r.moved == e.pack && e.rotten:
 		e.pack, e.offset, e.length = 0, 0, 0 // Only the stamp was worth moving.
 	}

@@ -126,6 +126,7 @@ type survey struct {
 	// firstGap is where the first bytes that are no whole record begin. With
 	// none, it is where the survey ended.
 	firstGap int64
+	unread   int64 // The bytes stepped over that may be sound, since the disk would not read some of them.
 }
 
 func (s survey) rotten() bool { return s.firstGap < s.synced }
@@ -146,22 +147,27 @@ func scan(file io.ReaderAt, boot uint64, from, size int64) (survey, error) {
 			continue
 		}
 		s.firstGap = min(s.firstGap, at)
-		if at, err = nextHeader(file, boot, at+1, size); err != nil {
-			return s, err
+		next, unread, failure := nextHeader(file, boot, at+1, size)
+		if failure != nil {
+			return s, failure
+		} else if unread || disk.IsUnreadable(err) {
+			s.unread += next - at
 		}
+		at = next
 	}
 	return s, nil
 }
 
-// nextHeader returns the offset of the first valid header from at on, or size.
-func nextHeader(file io.ReaderAt, boot uint64, at, size int64) (int64, error) {
+// nextHeader returns the offset of the first valid header from at on, or size, and whether a read failed on the way.
+func nextHeader(file io.ReaderAt, boot uint64, at, size int64) (next int64, unread bool, _ error) {
 	const step = 16 << 10
 	window := make([]byte, step+headerSize)
 	for ; at < size; at += step {
 		n, err := file.ReadAt(window, at)
 		if err != nil && !isDamage(err) {
-			return 0, err
+			return 0, false, err
 		}
+		unread = unread || disk.IsUnreadable(err)
 		for i := 0; ; i++ {
 			skip := bytes.Index(window[i:n], []byte(magic))
 			if skip < 0 {
@@ -169,11 +175,11 @@ func nextHeader(file io.ReaderAt, boot uint64, at, size int64) (int64, error) {
 			}
 			i += skip
 			if _, ok := parseHeader(window[i:n], boot, uint32(at)+uint32(i)); ok {
-				return at + int64(i), nil
+				return at + int64(i), unread, nil
 			}
 		}
 	}
-	return size, nil
+	return size, unread, nil
 }
 
 var errMismatch = errors.New("the bytes do not match their hash")

@@ -213,7 +213,9 @@ func (s *Store) replay(pack packFile, extend bool) (whole bool, err error) {
 	if err != nil {
 		return false, err
 	}
-	if found.rotten() {
+	if s.packs[pack.id.number].unread += found.unread; found.unread > 0 {
+		s.log.Warn("the disk cannot read part of a pack, which will be tried again", "pack", pack.id.path(), "bytes", found.unread)
+	} else if found.rotten() {
 		s.log.Warn("a pack has rotted", "pack", pack.id.path(), "offset", found.firstGap)
 	}
 	var known bool
@@ -229,16 +231,20 @@ func (s *Store) replay(pack packFile, extend bool) (whole bool, err error) {
 			if err != nil {
 				return false, err
 			}
+			unread := false
 			// Data is read only where it may be torn, or would displace another copy.
 			if h.kind.holdsBlock() && (h.end() > found.synced || e.pack != 0) {
 				where := entry{offset: h.offset, length: h.length, compressed: h.kind == kindCompressed}
 				if _, err := readData(file, h.key, where, buffer[:]); isDamage(err) {
-					found.firstGap, h.kind = min(found.firstGap, int64(h.offset)), kindStamp
+					found.firstGap = min(found.firstGap, int64(h.offset))
+					if unread = disk.IsUnreadable(err) && e.state() != wire.CopyState_GOOD; !unread {
+						h.kind = kindStamp
+					}
 				} else if err != nil {
 					return false, err
 				}
 			}
-			records = append(records, record{header: h, replayed: true})
+			records = append(records, record{header: h, replayed: true, unread: unread})
 		}
 		end, reach := headers[len(headers)-1].end(), int64(0)
 		if known && extend {

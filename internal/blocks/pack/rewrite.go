@@ -29,7 +29,7 @@ func (s *Store) Reclaim(ctx context.Context, minShare float64, lastPack uint32) 
 	s.mu.Lock()
 	var best *packInfo
 	for _, p := range s.packs {
-		if p.id.number > lastPack || p.writing && p.dead() == 0 || p.live != 0 && p.live == p.stranded || share(p) < minShare {
+		if p.id.number > lastPack || p.writing && p.dead() == 0 || p.live+p.unread != 0 && p.live == p.stranded || share(p) < minShare {
 			continue
 		}
 		if best == nil || cmp.Or(cmp.Compare(share(p), share(best)), cmp.Compare(best.id.number, p.id.number)) > 0 {
@@ -64,7 +64,7 @@ func (s *Store) rewrite(ctx context.Context, id packID) error {
 		_, err = s.move(ctx, id.number, keys)
 	}
 	unread := 0
-	if err == nil && s.needs(id.number) {
+	if err == nil && s.info(id.number).live != 0 {
 		// Some headers or copies are unreadable, so only the index knows what is left.
 		if keys, err = s.entriesIn(id.number); err == nil {
 			unread, err = s.move(ctx, id.number, keys)
@@ -75,7 +75,7 @@ func (s *Store) rewrite(ctx context.Context, id packID) error {
 		return err
 	case !s.needs(id.number):
 		return s.remove(ctx, id)
-	case unread == 0:
+	case unread == 0 && s.info(id.number).unread == 0:
 		return fmt.Errorf("%s is still in use after being rewritten", id.path())
 	}
 	s.log.Warn("keeping a pack that the disk cannot read in full", "pack", id.path(), "blocks", unread)
@@ -96,7 +96,10 @@ func (s *Store) info(number uint32) packInfo {
 	return packInfo{}
 }
 
-func (s *Store) needs(number uint32) bool { return s.info(number).live != 0 }
+func (s *Store) needs(number uint32) bool {
+	info := s.info(number)
+	return info.live != 0 || info.unread != 0
+}
 
 // contents lists the keys in a pack's headers, and says whether those were all readable.
 func (s *Store) contents(number uint32) (keys []wire.BlockKey, intact bool, err error) {

@@ -451,3 +451,23 @@ func TestAPackThatCannotBeReadGoesOnceItsBlocksAreMended(t *testing.T) {
 	r.reclaim()
 	require.Equal(t, r.Usage().LiveBytes, r.Usage().StoredBytes)
 }
+
+func TestARebuildTakesInLaterWhatItCouldNotRead(t *testing.T) {
+	for skip := range 5 { // Two headers are read, and then data.
+		r := newRig(t, 1)
+		blocks := r.put(r.block(100, 1), r.block(100, 4))
+		r.disk.Fail(faultdisk.Failure{Calls: faultdisk.Reads, Skip: skip})
+		require.NoError(t, r.Close())
+		r.index = vfs.NewCrashableMem()
+		r.open()
+		r.reclaim()
+		r.scrubAll()
+		require.NoError(t, r.Reread(t.Context()))
+		require.NoError(t, r.Close())
+		r.disk.Heal()
+		r.open()
+		require.NoError(t, r.Reread(t.Context()))
+		r.requireHeld(blocks...)
+		r.requireBooksBalance()
+	}
+}

@@ -37,6 +37,7 @@ func restoreInitCommand() *cobra.Command {
 	}
 	keys := cmd.Flags().String("authority", "", "the `directory` that holds the lost cluster's authority.pem")
 	number := cmd.Flags().Int("backup", 0, "the backup's `number` (default: the newest)")
+	takeDisks := cmd.Flags().Bool("take-disks", false, "let block servers take over the old cluster's data directories, and delete there what the backup does not name")
 	cobra.CheckErr(cmd.MarkFlagRequired("authority"))
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		var plan cluster.Plan
@@ -59,7 +60,7 @@ func restoreInitCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		if err := cluster.InitRestore(cmd.Context(), args[2], plan, archive, m, authority); err != nil {
+		if err := cluster.InitRestore(cmd.Context(), args[2], plan, archive, m, authority, *takeDisks); err != nil {
 			return err
 		}
 		cmd.PrintErrf("Set up %s for backup %d, of %s. Start its metadata and block servers, and then run:\n  vouch admin restore load %s --admin %s\n",

@@ -9,7 +9,6 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
-	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -41,6 +40,8 @@ type Host struct {
 	started bool                   // It has had a store.
 	// memories are those of the last run's replicas, by group. They change only between runs.
 	memories map[uint32]*wire.RaftReport
+	led      atomic.Bool // Every group here had a leader at the last tick, so peers have all that was set aside.
+	replaced sync.Mutex  // Guards the databases that were set aside.
 }
 
 // Open takes the data directory, which Run releases. Nothing is served, and no
@@ -108,12 +109,7 @@ func (h *Host) Run(ctx context.Context) error {
 		} else if errors.Is(err, store.ErrForeign) {
 			return err
 		}
-		if errors.Is(err, store.ErrDamaged) || errors.Is(err, consensus.ErrGap) {
-			h.metrics.rebuilds.Inc()
-			err = errors.Join(fmt.Errorf("rebuilding from peers: %w", err), h.disk.SetAside())
-		} else if errors.Is(err, syscall.ENOSPC) { // The rebuild may need the room.
-			err = errors.Join(err, h.disk.DropDamaged())
-		}
+		err = h.mend(err)
 		h.cfg.Logger.Error("the metadata store failed", "error", err)
 		h.outage.Store(new("the metadata store failed: " + err.Error()))
 		if time.Since(began) > lastRetry {
@@ -299,6 +295,8 @@ func (h *Host) Override(remaining ...string) (groups []uint32, err error) {
 }
 
 func (h *Host) override(request *wire.RaftOverride) (groups []uint32, err error) {
+	h.replaced.Lock()
+	defer h.replaced.Unlock()
 	r := h.run.Load()
 	if r == nil || !r.act(func() {
 		for _, g := range *r.groups.Load() {
@@ -310,5 +308,10 @@ func (h *Host) override(request *wire.RaftOverride) (groups []uint32, err error)
 		return nil, errors.New(*h.outage.Load())
 	}
 	h.cfg.Logger.Warn("an administrator overrode the restart gate", "groups", groups, "remaining", request.Servers)
+	if len(groups) > 0 { // What goes on now may lack what those have.
+		if err := h.disk.KeepReplaced(); err != nil {
+			h.cfg.Logger.Warn("cannot keep the metadata store that was replaced", "error", err)
+		}
+	}
 	return groups, nil
 }

@@ -42,6 +42,7 @@ type run struct {
 	groups   atomic.Pointer[[]*group] // By id.
 	placedBy atomic.Pointer[layout]
 	stuck    atomic.Bool
+	copied   time.Time // When the writer last copied the store aside.
 
 	tasks    sync.WaitGroup
 	outgoing rpc.Gatherer
@@ -140,6 +141,7 @@ func (r *run) serve(stored map[uint32]consensus.Stored) error {
 	r.tasks.Go(r.writeLogs)
 	r.tasks.Go(r.watchStore)
 	r.tasks.Go(r.scrub)
+	r.tasks.Go(r.awaitReadable)
 	r.run.Store(r)
 	ticker := time.NewTicker(consensus.TickInterval)
 	defer ticker.Stop()
@@ -195,17 +197,19 @@ func (r *run) tick() {
 			r.need(id)
 		}
 	}
-	leading := 0
+	leading, led := 0, true
 	for _, g := range *r.groups.Load() {
 		placement := layout.placements[g.id]
 		placement.Unproven = r.unproven(g.id, placement.Servers)
 		g.tick(placement, r.aside)
-		if g.replica.Leads() {
+		status := g.replica.Status()
+		if led = led && (!status.Hosted || status.Leader != ""); g.replica.Leads() {
 			leading++
 		}
 	}
 	r.metrics.leading.Set(float64(leading))
 	r.placedBy.Store(layout)
+	r.led.Store(led)
 	r.noteReadiness()
 }
 
@@ -218,11 +222,7 @@ func (r *run) noteReadiness() {
 		}
 	case r.unready > 0:
 		r.unready = 0
-		r.tasks.Go(func() {
-			if err := r.disk.DropDamaged(); err != nil {
-				r.cfg.Logger.Warn("cannot delete the damaged metadata store", "error", err)
-			}
-		})
+		r.tasks.Go(r.dropReplaced)
 	}
 }
 
@@ -290,6 +290,9 @@ func (r *run) write(batch []groupWrite) error {
 	writes := make([]store.GroupWrite, 0, len(batch))
 	for _, w := range batch {
 		if w.Erase {
+			if err := r.keepGivenUp(w); err != nil {
+				return err
+			}
 			w.group.withdraw()
 		}
 		if w.Install != nil {
@@ -316,6 +319,7 @@ func (r *run) watchStore() {
 		case <-time.After(time.Second):
 			r.store.CheckPresent()
 			r.store.FitCache()
+			r.store.SyncApplied()
 		case <-r.store.Failed():
 			r.stop(r.store.Err())
 			return

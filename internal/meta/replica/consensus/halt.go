@@ -13,7 +13,8 @@ import (
 type Loss struct {
 	Witness string
 	Term    uint64   // The group's, when the witness last saw it.
-	Voters  []string // Likewise.
+	Index   uint64   // Of the entry that it saw then.
+	Voters  []string // The group's, then.
 	Empty   bool     // The group now holds nothing, so its disks count as empty ones.
 }
 
@@ -22,6 +23,8 @@ func (r *Replica) Halt(loss Loss) {
 	if r.raft == nil || r.loss != nil {
 		return
 	}
+	r.ledTicks = 0
+	r.miss(Position{loss.Term, loss.Index})
 	loss.Term = max(loss.Term, r.record.Term)
 	clear(r.reports)
 	r.loss, r.floor = &loss, Position{Term: math.MaxUint64}

@@ -55,6 +55,7 @@ type Replica struct {
 	steering
 	placement  Placement
 	ticks      uint64
+	ledTicks   int // In a row, with a leader.
 	countdown  int // Ticks until the election timer fires.
 	aside      bool
 	replicated uint64 // Every member has the log up to here.
@@ -130,12 +131,16 @@ func (r *Replica) Tick(placement Placement, aside bool) {
 	r.sendDeferred()
 	r.ticks++
 	r.placement, r.aside = placement, aside
+	r.tickAcquittal()
 	switch {
 	case r.leaveSolitude():
 	case r.state == raft.StateLeader:
 		r.steer()
 		r.raft.Tick()
-	case r.leader == raft.None || r.floor != Position{}:
+		if r.passedMissed() {
+			r.inquire()
+		}
+	case r.leader == raft.None || r.floor != Position{} || r.passedMissed():
 		r.considerReports()
 		r.inquire()
 	}
@@ -154,6 +159,7 @@ func (r *Replica) Receive(from string, m *wire.RaftMessage) {
 		if m.Report.Inquiry == r.inquiry {
 			r.Flush()
 			r.reports[from] = m.Report
+			r.miss(Position{m.Report.MissedTerm, m.Report.MissedIndex})
 			r.considerReports()
 		}
 	case r.raft == nil:
@@ -179,9 +185,11 @@ var peerMessages = []pb.MessageType{
 }
 
 func (r *Replica) step(m *pb.Message) {
-	if r.contradictedBy(m) {
+	switch contradicted := r.contradictedBy(m); {
+	case contradicted && r.holdsMissed(m.GetTerm()): // That leader has yet to give way.
+	case contradicted:
 		r.erase(nil)
-	} else if !r.belowFloor(m) && !r.countsOwnRemoval(m) {
+	case !r.belowFloor(m) && !r.countsOwnRemoval(m):
 		r.timeMessage(m)
 		_ = r.raft.Step(m) // Fails only for a reply from someone who is no longer a member.
 	}

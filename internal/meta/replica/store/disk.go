@@ -8,6 +8,7 @@ import (
 	"os"
 	"regexp"
 	"slices"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -17,6 +18,8 @@ const (
 	databaseDir = "raft"
 	incomingDir = "raft.incoming" // Snapshots and large changes, on their way in.
 	damagedDir  = "raft.damaged"  // A damaged database, until its replacement has caught up.
+	unreadDir   = "raft.unread"   // Likewise one that the disk would not read, which may yet be taken back.
+	asidePrefix = "raft.aside-"   // One that may hold what no other does. Only a person deletes it.
 )
 
 // Disk is a data directory, locked against other processes.
@@ -52,11 +55,15 @@ func makeDirDurably(files vfs.FS, dir string) error {
 	if err := errors.Join(makeDirDurably(files, files.PathDir(dir)), files.MkdirAll(dir, 0o700)); err != nil {
 		return err
 	}
-	parent, err := files.OpenDir(files.PathDir(dir))
+	return syncDir(files, files.PathDir(dir))
+}
+
+func syncDir(files vfs.FS, path string) error {
+	dir, err := files.OpenDir(path)
 	if err != nil {
 		return err
 	}
-	return errors.Join(parent.Sync(), parent.Close())
+	return errors.Join(dir.Sync(), dir.Close())
 }
 
 // Close releases the directory.
@@ -73,14 +80,57 @@ func (d *Disk) prepare() error {
 	return err
 }
 
-// SetAside makes the next Open start from nothing. The damaged database is kept
+// SetAside makes the next Open start from nothing. The database is kept
 // for now, in case peers turn out to be worse off; the first such is the best.
-func (d *Disk) SetAside() error {
-	if _, err := d.fs.Stat(d.path(damagedDir)); err == nil {
+func (d *Disk) SetAside(cause error) error {
+	to := damagedDir
+	if errors.Is(cause, ErrUnreadable) {
+		to = unreadDir
+	}
+	if _, err := d.fs.Stat(d.path(to)); err == nil {
 		return d.fs.RemoveAll(d.path(databaseDir))
 	}
-	return d.fs.Rename(d.path(databaseDir), d.path(damagedDir))
+	return d.fs.Rename(d.path(databaseDir), d.path(to))
 }
 
-// DropDamaged deletes what SetAside kept.
+// TakeBack puts the database that could not be read in place of its replacement. To the restart gate it is an old disk.
+func (d *Disk) TakeBack() error {
+	if _, err := d.fs.Stat(d.path(unreadDir)); err != nil {
+		return err
+	} else if err := d.fs.Rename(d.path(databaseDir), d.fs.PathJoin(d.path(incomingDir), databaseDir)); err != nil {
+		return err
+	} else if err := d.fs.Rename(d.path(unreadDir), d.path(databaseDir)); err != nil {
+		return err
+	}
+	return syncDir(d.fs, d.dir)
+}
+
+// DropDamaged deletes what SetAside kept, if its bytes were wrong.
 func (d *Disk) DropDamaged() error { return d.fs.RemoveAll(d.path(damagedDir)) }
+
+// DropReplaced deletes all that SetAside kept. No part of a database is left where TakeBack would find it.
+func (d *Disk) DropReplaced() error {
+	if err := d.DropDamaged(); err != nil {
+		return err
+	} else if _, err := d.fs.Stat(d.path(unreadDir)); errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err := errors.Join(d.fs.Rename(d.path(unreadDir), d.path(damagedDir)), syncDir(d.fs, d.dir)); err != nil {
+		return err
+	}
+	return d.DropDamaged()
+}
+
+// KeepReplaced leaves to a person all that SetAside kept.
+func (d *Disk) KeepReplaced() (failures error) {
+	for _, name := range []string{damagedDir, unreadDir} {
+		if _, err := d.fs.Stat(d.path(name)); !errors.Is(err, fs.ErrNotExist) {
+			dir := d.newAside()
+			failures = errors.Join(failures, makeDirDurably(d.fs, dir), d.fs.Rename(d.path(name), d.fs.PathJoin(dir, databaseDir)), syncDir(d.fs, d.dir))
+		}
+	}
+	return failures
+}
+
+func (d *Disk) newAside() string {
+	return d.path(asidePrefix + time.Now().UTC().Format("20060102T150405.000000000"))
+}

@@ -27,7 +27,7 @@ func TestOtherThingsOnTheDiskAreLeftAlone(t *testing.T) {
 	s, err := disk.Open(quiet)
 	require.NoError(t, err)
 	s.Close()
-	require.NoError(t, disk.SetAside())
+	require.NoError(t, disk.SetAside(store.ErrDamaged))
 	require.NoError(t, disk.DropDamaged())
 	for _, path := range theirs {
 		require.FileExists(t, path)

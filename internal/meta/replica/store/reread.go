@@ -31,6 +31,15 @@ func (d *Disk) Reread(ctx context.Context) error {
 	return err
 }
 
+// ReadsAgain reports whether a database was set aside as unreadable, and all of it can be read now.
+func (d *Disk) ReadsAgain(ctx context.Context) bool {
+	names, err := d.fs.List(d.path(unreadDir))
+	for i := 0; i < len(names) && err == nil; i++ {
+		err = d.readWhole(ctx, d.fs.PathJoin(d.path(unreadDir), names[i]))
+	}
+	return err == nil
+}
+
 // insist minds only what is unreadable. The next Open reports anything else.
 func (d *Disk) insist(ctx context.Context, read func() error) error {
 	for tries := 1; ctx.Err() == nil; tries++ {

@@ -7,6 +7,7 @@ package store
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -49,6 +50,7 @@ type Store struct {
 	fail    context.CancelCauseFunc
 	writes  uint64
 	spools  atomic.Uint64
+	applied atomic.Bool // Since the last SyncApplied.
 	cache   *blockCache
 	reads   reads
 }
@@ -166,6 +168,26 @@ func (s *Store) Close() {
 	s.cache.Unref()
 }
 
+// CopyAside keeps the database as it is now, in a directory that it returns. The two share their tables.
+func (s *Store) CopyAside() (string, error) {
+	dir := s.disk.newAside()
+	if err := makeDirDurably(s.disk.fs, dir); err != nil { // Pebble would let other users in.
+		return dir, err
+	}
+	err := cmp.Or(s.db.Checkpoint(s.disk.fs.PathJoin(dir, databaseDir), pebble.WithFlushedWAL()), s.Err())
+	if err != nil {
+		err = errors.Join(err, s.disk.fs.RemoveAll(dir))
+	}
+	return dir, err
+}
+
+// SyncApplied makes durable what has been applied, and so the knowledge that it was committed.
+func (s *Store) SyncApplied() {
+	if s.applied.Swap(false) {
+		_ = s.check(s.db.LogData(nil, pebble.Sync)) // The store has failed.
+	}
+}
+
 // Fresh reports whether nothing was ever written.
 func (s *Store) Fresh() bool { return s.writes == 0 }
 
@@ -174,7 +196,7 @@ func (s *Store) Fresh() bool { return s.writes == 0 }
 func (s *Store) CheckCluster(cluster []byte) error {
 	owner, err := get(s.db, clusterKey)
 	if err == nil && !bytes.Equal(owner, cluster) {
-		return fmt.Errorf("%w: %s belongs to another cluster; empty it, or use that cluster's settings", ErrForeign, s.disk.dir)
+		return fmt.Errorf("%w: %s belongs to another cluster; use that cluster's settings, or give this server an empty directory", ErrForeign, s.disk.dir)
 	}
 	return s.check(err)
 }

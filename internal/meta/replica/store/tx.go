@@ -206,5 +206,6 @@ func (t *Tx) Commit(first uint64, last consensus.Position) error {
 		}
 		return store.Err()
 	}
+	defer store.applied.Store(true)
 	return store.check(t.batch.Commit(pebble.NoSync))
 }
