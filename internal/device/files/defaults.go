@@ -5,15 +5,16 @@ import (
 	"log/slog"
 	"time"
 
+	"vouch/internal/device/vfs"
 	"vouch/internal/wire"
 )
 
 func (cfg Config) withDefaults() Config {
 	if cfg.Processes == nil {
-		cfg.Processes = nobody{}
+		cfg.Processes = vfs.Nobody
 	}
 	if cfg.Kernel == nil {
-		cfg.Kernel = nobody{}
+		cfg.Kernel = vfs.Nobody
 	}
 	if cfg.Observer == nil {
 		cfg.Observer = nobody{}
@@ -39,28 +40,8 @@ func (cfg Config) withDefaults() Config {
 	return cfg
 }
 
-// nobody stands in for the optional parts of a Config.
+// nobody stands in for an Observer.
 type nobody struct{}
-
-func (nobody) Describe(Process) (ProcessInfo, bool) { return ProcessInfo{Stamp: 1}, true }
-
-func (nobody) Running() []Process { return nil }
-
-func (nobody) Watch(Process) Watch { return Unwatched }
-
-func (nobody) InvalidateName(Node, string) {}
-
-func (nobody) InvalidateNode(Node) {}
-
-func (nobody) InvalidateAttributes(Node) {}
-
-func (nobody) DirectoryMoved(Node, Node, string) {}
-
-func (nobody) DropPages(Node) {}
-
-func (nobody) Expect([]Cached) func() { return func() {} }
-
-func (nobody) Fence() func(uint64) bool { return func(uint64) bool { return true } }
 
 func (nobody) Learned(uint64, *wire.Revision) {}
 

@@ -15,6 +15,7 @@ import (
 	"vouch/internal/device/rulebook"
 	"vouch/internal/device/status"
 	"vouch/internal/device/tree"
+	"vouch/internal/wire"
 )
 
 const maxProblems = report.MaxProblems
@@ -36,6 +37,14 @@ func (v forStatus) IsBeingWritten(k tree.Key) bool {
 
 func (v forStatus) HasWritten(k tree.Key) bool {
 	return v.c.workOn(ownKey(k)).Wrote(v.file(k).Remote.GetContent())
+}
+
+func (v forStatus) SettleDoubt(k tree.Key)                 { v.c.sendDoubt(v.file(k), new(wire.Doubt)) }
+func (v forStatus) DecideHeld(listed *wire.HeldFile) error { return v.c.DecideHeld(listed) }
+
+func (v forStatus) HeldVersion(k tree.Key) uint64 {
+	_, version := v.c.heldVersion(v.file(k))
+	return version
 }
 
 func (v forStatus) IsBehind(k tree.Key) bool {
@@ -99,14 +108,7 @@ func (c *Core) Status() report.Status {
 		s.AddHeld(c.path(e), "it is only on this device, because %s. Move or delete it, or run `vouch accept` to try again", e.Refused)
 	}
 	s.Problems = append([]report.Problem{}, s.Problems...)
-	for i, problem := range s.Problems {
-		if problem.Kind != report.Held {
-			continue
-		}
-		if e, err := (view{c}).Lookup(problem.Path); err == nil {
-			s.Problems[i].Tag = c.heldTag(c.own(e))
-		}
-	}
+	c.status.TagHeld(s.Problems)
 	for _, problems := range [][]report.Problem{s.Problems, s.Unsynced} {
 		slices.SortFunc(problems, func(a, b report.Problem) int {
 			return cmp.Or(strings.Compare(a.Path, b.Path), strings.Compare(a.Message, b.Message))

@@ -28,6 +28,7 @@ import (
 // Core is what a Reporter needs of the device.
 type Core interface {
 	tree.Host
+	Decider
 	Deferral(*tree.Folder) *deferral.State
 	// NamesUnknown reports a folder that has not caught up since the index was lost.
 	NamesUnknown(*tree.Folder) bool
