@@ -61,7 +61,7 @@ func (v view) Notify(path, message string)   { v.c.notify(path, message) }
 func (v view) Open(k tree.Key) (*content.Version, error) { return v.c.openSaved(v.file(k)) }
 
 func (v view) PathWithin(f *tree.Folder, place *wire.Place) string {
-	return v.c.pathWithin(ownFolder(f), place, whereabouts)
+	return v.c.names().PathWithin(f, place)
 }
 
 func (v view) Leavers(directory tree.Key) iter.Seq[uint64] {

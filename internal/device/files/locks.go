@@ -25,8 +25,6 @@ func (v forLocks) ShowLock(k tree.Key) {
 	}
 }
 
-func (v forLocks) Standing(subject locks.File) locks.Standing { return v.c.standing(subject) }
-
 func (v forLocks) ReadSettings(f *tree.Folder, place *wire.Place) ([]byte, *wire.Content, error) {
 	return rulebook.ReadPatterns(v, f, place)
 }

@@ -52,7 +52,7 @@ func (c *Core) lockToOpen(number Node, flags int) (opened func(), _ error) {
 	if taken, is := errors.AsType[*locks.TakenError](err); is {
 		return nil, c.refuse(f, taken.Lock)
 	} else if err != nil {
-		c.notify(c.standing(*listed).Path, "a program could not open it for writing, because "+err.Error()+". Open it again after `vouch wait`")
+		c.notify(c.locks.Standing(*listed).Path, "a program could not open it for writing, because "+err.Error()+". Open it again after `vouch wait`")
 		return nil, syscall.EAGAIN
 	}
 	if n.orphan.where() != nil && !n.lastChance {

@@ -173,7 +173,7 @@ func (c *Core) ReadDir(directory Node, after uint64, lookup bool, add func(DirEn
 		return err
 	}
 	var unsynced []*file
-	for id, cookie := range c.listAfter(parent.key, after) {
+	for id, cookie := range c.names().ListAfter(parent.shared(), after, &c.ties) {
 		e := c.get(key{parent.folder, id})
 		if !offer(e, string(e.Place.Name), cookie) {
 			break

@@ -1,14 +1,12 @@
 package files
 
 import (
-	"bytes"
-	"encoding/binary"
-	"slices"
 	"strings"
 	"syscall"
 
-	"vouch/internal/device/ignore"
+	"vouch/internal/device/names"
 	"vouch/internal/device/plan"
+	"vouch/internal/device/tree"
 	"vouch/internal/wire"
 )
 
@@ -27,8 +25,16 @@ func spotOf(f *folder, place *wire.Place) spot {
 	return spot{f, place.GetDirectory(), string(place.GetName())}
 }
 
-func nameKey(f *folder, place *wire.Place, id uint64) []byte {
-	return nameTable.in(f, place.Directory, plan.CookieOf(string(place.Name)), id)
+type ties = names.Ties
+
+func (c *Core) names() names.Table {
+	return names.Table{Core: view{c}, Index: c.index, Rows: tree.Table(nameTable)}
+}
+
+func (c *Core) oddName(e *file) string { return c.names().Oddity(e.view()) }
+
+func (c *Core) eachBeneath(top key, visit func(e *file)) {
+	c.names().EachBeneath(top.shared(), func(e tree.File) { visit(c.get(ownKey(e.Key))) })
 }
 
 // relist moves an entry's name in the name table.
@@ -41,7 +47,7 @@ func (c *Core) relist(e *file) {
 	c.index.Put(countTable.in(e.folder), encodeCount(e.folder.names))
 	if e.listed != nil {
 		c.rules.LeaveName(e.view(), e.listed)
-		c.index.Delete(nameKey(e.folder, e.listed, e.id))
+		c.index.Delete(c.names().Key(e.shared(), e.listed))
 		c.index.Delete(oddNameTable.in(e.folder, e.id))
 		c.wakeBlocked(key{e.folder, e.listed.Directory})
 	}
@@ -50,43 +56,10 @@ func (c *Core) relist(e *file) {
 		if c.oddName(e) != "" {
 			c.index.Put(oddNameTable.in(e.folder, e.id), present)
 		}
-		c.index.Put(nameKey(e.folder, e.Place, e.id), present)
+		c.index.Put(c.names().Key(e.shared(), e.Place), present)
 		c.raiseHeights(e)
 	}
 }
-
-// oddName says what a person should know about an entry's name, or returns "".
-func (c *Core) oddName(e *file) string {
-	name := string(e.Place.Name)
-	if name == ignore.LocksFileName && e.Place.Directory != wire.RootDirectory {
-		return "it has no effect here. Put its rules in the " + name + " at the top of the folder"
-	}
-	why := plan.Unportable(name)
-	if other := c.neighbour(e.folder, e.Place); other != nil {
-		why = "Windows and macOS would take the name for its neighbour " + string(other.Place.Name)
-	}
-	if why == "" {
-		return ""
-	}
-	return why + ". It syncs, but rename it if it must work there"
-}
-
-// neighbour returns an entry whose name differs from a place's only in case or composition, or nil.
-func (c *Core) neighbour(f *folder, place *wire.Place) *file {
-	name := string(place.Name)
-	first := plan.CookieOf(name) >> plan.ExactBits << plan.ExactBits
-	for k := range c.index.From(nameTable.in(f, place.Directory), nameTable.in(f, place.Directory, first)) {
-		if cookieIn(k)>>plan.ExactBits != first>>plan.ExactBits {
-			break
-		}
-		if other := c.get(key{f, lastPart(k)}); other.exists() && string(other.Place.Name) != name && plan.Fold(string(other.Place.Name)) == plan.Fold(name) {
-			return other
-		}
-	}
-	return nil
-}
-
-func cookieIn(nameKey []byte) uint64 { return binary.BigEndian.Uint64(nameKey[len(nameKey)-16:]) }
 
 // at returns the entry that has a place locally, or nil.
 func (c *Core) at(f *folder, place *wire.Place) *file {
@@ -144,26 +117,11 @@ func (c *Core) depth(e *file) (depth int) {
 
 func whereabouts(e *file) *wire.Place { return e.view().Whereabouts() }
 
-// pathWithin returns the path of a place from its folder's root.
-func (c *Core) pathWithin(f *folder, place *wire.Place, locate func(*file) *wire.Place) string {
-	names := make([][]byte, 0, 16)
-	for place != nil && len(names) <= 2*wire.MaxDepth {
-		names = append(names, place.Name)
-		directory := c.get(key{f, place.Directory})
-		if directory == nil {
-			break
-		}
-		place = locate(directory)
-	}
-	slices.Reverse(names)
-	return string(bytes.Join(names, []byte("/")))
-}
-
 func (c *Core) pathAt(f *folder, place *wire.Place) string {
 	if place == nil {
 		return f.Name
 	}
-	return f.Name + "/" + c.pathWithin(f, place, whereabouts)
+	return f.Name + "/" + c.names().PathWithin(f.shared(), place)
 }
 
 func (c *Core) path(e *file) string { return c.pathAt(e.folder, whereabouts(e)) }
@@ -197,21 +155,4 @@ func (c *Core) walk(path string, step func(*folder, *wire.Place) (*file, error))
 		}
 	}
 	return e, nil
-}
-
-// eachBeneath visits an entry and all that is under it, a chunk to each
-// transaction. The core must not be locked.
-func (c *Core) eachBeneath(top key, visit func(e *file)) {
-	for level := []key{top}; len(level) > 0; {
-		var next []key
-		inChunks(c, level, func(k key) {
-			if e := c.get(k); e.exists() {
-				visit(e)
-				for _, id := range c.lastParts(nameTable.in(k.folder, k.id)) {
-					next = append(next, key{k.folder, id})
-				}
-			}
-		})
-		level = next
-	}
 }

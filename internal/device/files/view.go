@@ -47,7 +47,7 @@ func (v view) Leaver(f *tree.Folder, place *wire.Place) tree.File {
 }
 
 func (v view) Neighbour(f *tree.Folder, place *wire.Place) tree.File {
-	return v.c.neighbour(ownFolder(f), place).view()
+	return v.c.names().Neighbour(f, place)
 }
 
 func (v view) Lookup(path string) (tree.File, error) {
@@ -90,7 +90,7 @@ func (v view) EachBusy(f *tree.Folder, visit func(tree.File)) {
 }
 
 func (v view) EachBeneath(top tree.Key, visit func(tree.File)) {
-	v.c.eachBeneath(ownKey(top), func(e *file) { visit(e.view()) })
+	v.c.names().EachBeneath(top, visit)
 }
 
 func (v view) Until(ctx context.Context, ready func() bool) error { return v.c.until(ctx, ready) }

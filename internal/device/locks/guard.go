@@ -8,6 +8,7 @@ import (
 	"syscall"
 	"time"
 
+	"vouch/internal/device/deferral"
 	"vouch/internal/device/ignore"
 	"vouch/internal/device/index"
 	"vouch/internal/device/report"
@@ -17,11 +18,15 @@ import (
 
 // Core is what a Guard asks of the file system.
 type Core interface {
-	tree.Tree
+	tree.Host
 	// ShowLock has the kernel drop a file's attributes, which show another device's lock. The core is locked.
 	ShowLock(tree.Key)
-	// Standing is that of Files, with the core locked.
-	Standing(File) Standing
+	Deferral(*tree.Folder) *deferral.State
+	IsOpenForWriting(tree.Key) bool
+	// NeedsJournal reports a database that is held for its journal.
+	NeedsJournal(tree.File) bool
+	IsInTransaction(tree.File) bool
+	IsBehind(tree.Key) bool
 	// ReadSettings returns the last save of the file at a place, if there is one. The core is not locked.
 	ReadSettings(*tree.Folder, *wire.Place) ([]byte, *wire.Content, error)
 }
@@ -169,7 +174,7 @@ func (g *Guard) List() (list []report.Lock, problems []report.Problem) {
 			}
 		})
 		tree.InChunks(g.core, all, func(lock *wire.Lock) {
-			s := g.core.Standing(File{Folder: f.Id, ID: lock.File, Place: lock.Place})
+			s := g.Standing(File{Folder: f.Id, ID: lock.File, Place: lock.Place})
 			list = append(list, report.Lock{Path: s.Path, Device: lock.Device, User: lock.User, Since: time.Unix(0, lock.TimeNs).UTC(), Automatic: lock.Automatic})
 			switch taken := (&TakenError{Lock: lock}).Error(); {
 			case !g.isForeign(lock):

@@ -1,8 +1,10 @@
-package files
+package names
 
 import (
 	"iter"
 	"slices"
+
+	"vouch/internal/device/tree"
 )
 
 // A name's cookie is a hash, so two may share one. A listing that ends between them must go on from the
@@ -11,13 +13,13 @@ import (
 // firstTie is above the cookies of folders, and below those of names.
 const firstTie = 1 << 32
 
-// ties is those keys. It only grows, by a few for each ten thousand names that are not UTF-8.
-type ties struct {
+// Ties is those keys. It only grows, by a few for each ten thousand names that are not UTF-8.
+type Ties struct {
 	tiedKeys   []string
 	tieCookies map[string]uint64
 }
 
-func (t *ties) cookieFor(key []byte) uint64 {
+func (t *Ties) cookieFor(key []byte) uint64 {
 	if t.tieCookies == nil {
 		t.tieCookies = map[string]uint64{}
 	}
@@ -28,29 +30,29 @@ func (t *ties) cookieFor(key []byte) uint64 {
 	return t.tieCookies[string(key)]
 }
 
-// listAfter yields the id and the cookie of each of a directory's entries that follow a cookie.
-func (c *Core) listAfter(directory key, after uint64) iter.Seq2[uint64, uint64] {
-	prefix := nameTable.in(directory.folder, directory.id)
-	start := nameTable.in(directory.folder, directory.id, after+1)
-	if tie := after - firstTie; tie < uint64(len(c.tiedKeys)) {
-		start = append([]byte(c.tiedKeys[tie]), 0)
+// ListAfter yields the id and the cookie of each of a directory's entries that follow a cookie.
+func (t Table) ListAfter(directory tree.Key, after uint64, ties *Ties) iter.Seq2[uint64, uint64] {
+	prefix := t.Rows.In(directory.Folder, directory.ID)
+	start := t.Rows.In(directory.Folder, directory.ID, after+1)
+	if tie := after - firstTie; tie < uint64(len(ties.tiedKeys)) {
+		start = append([]byte(ties.tiedKeys[tie]), 0)
 	}
 	return func(yield func(id, cookie uint64) bool) {
 		var last []byte
-		for next := range c.index.From(prefix, start) {
+		for next := range t.Index.From(prefix, start) {
 			if last != nil {
 				cookie := cookieIn(last)
 				if cookie == cookieIn(next) {
-					cookie = c.cookieFor(last)
+					cookie = ties.cookieFor(last)
 				}
-				if !yield(lastPart(last), cookie) {
+				if !yield(tree.LastPart(last), cookie) {
 					return
 				}
 			}
 			last = append(slices.Grow(last[:0], len(next)), next...)
 		}
 		if last != nil {
-			yield(lastPart(last), cookieIn(last))
+			yield(tree.LastPart(last), cookieIn(last))
 		}
 	}
 }
