@@ -893,6 +893,7 @@ type Draft struct {
 	BuiltOn       bool     `protobuf:"varint,51,opt,name=built_on,json=builtOn,proto3" json:"built_on,omitempty"`  // It was written to while held, or through several handles, so it may hold finished saves.
 	Appended      bool     `protobuf:"varint,52,opt,name=appended,proto3" json:"appended,omitempty"`               // While held, it was only appended to.
 	Closed        bool     `protobuf:"varint,55,opt,name=closed,proto3" json:"closed,omitempty"`                   // Its writers have closed it, and their fate is awaited.
+	Turn          uint64   `protobuf:"varint,58,opt,name=turn,proto3" json:"turn,omitempty"`                       // The one that it keeps meanwhile.
 	Writer        []byte   `protobuf:"bytes,56,opt,name=writer,proto3" json:"writer,omitempty"`                    // The name of the program that wrote last, if that is known.
 	Unread        bool     `protobuf:"varint,60,opt,name=unread,proto3" json:"unread,omitempty"`                   // It destroys a colleague's content, which its program was not seen to read.
 	Sittings      uint32   `protobuf:"varint,170,opt,name=sittings,proto3" json:"sittings,omitempty"`              // How often programs have come back to write to it while it was held.
@@ -1008,6 +1009,13 @@ func (x *Draft) GetClosed() bool {
 		return x.Closed
 	}
 	return false
+}
+
+func (x *Draft) GetTurn() uint64 {
+	if x != nil {
+		return x.Turn
+	}
+	return 0
 }
 
 func (x *Draft) GetWriter() []byte {
@@ -1209,6 +1217,7 @@ type Folder struct {
 	RolledBack    bool                   `protobuf:"varint,7,opt,name=rolled_back,json=rolledBack,proto3" json:"rolled_back,omitempty"` // The snapshot being taken is of another history than the device has seen.
 	Taking        *wire.Cursor           `protobuf:"bytes,45,opt,name=taking,proto3" json:"taking,omitempty"`                           // The position of that snapshot, until it is whole.
 	AddedNs       int64                  `protobuf:"fixed64,40,opt,name=added_ns,json=addedNs,proto3" json:"added_ns,omitempty"`        // When it appeared in the mount.
+	Unlisted      bool                   `protobuf:"varint,171,opt,name=unlisted,proto3" json:"unlisted,omitempty"`                     // The servers have yet to list all of its files to this index.
 	Stopped       uint64                 `protobuf:"varint,170,opt,name=stopped,proto3" json:"stopped,omitempty"`                       // The position of the last op that has waited at the brake, and so may have been approved.
 	Forks         []*wire.Fork           `protobuf:"bytes,90,rep,name=forks,proto3" json:"forks,omitempty"`                             // Those in the history that it has followed, oldest first.
 	unknownFields protoimpl.UnknownFields
@@ -1306,6 +1315,13 @@ func (x *Folder) GetAddedNs() int64 {
 		return x.AddedNs
 	}
 	return 0
+}
+
+func (x *Folder) GetUnlisted() bool {
+	if x != nil {
+		return x.Unlisted
+	}
+	return false
 }
 
 func (x *Folder) GetStopped() uint64 {
@@ -1474,7 +1490,7 @@ const file_entry_proto_rawDesc = "" +
 	"\x02op\x18\x01 \x01(\fR\x02op\x12\x16\n" +
 	"\x06parent\x18\x02 \x01(\fR\x06parent\x12\x16\n" +
 	"\x06blocks\x18\x03 \x03(\rR\x06blocks\x12 \n" +
-	"\voverwritten\x18\x04 \x01(\bR\voverwritten\"\xec\x03\n" +
+	"\voverwritten\x18\x04 \x01(\bR\voverwritten\"\x80\x04\n" +
 	"\x05Draft\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x121\n" +
 	"\n" +
@@ -1488,7 +1504,8 @@ const file_entry_proto_rawDesc = "" +
 	"\brecovery\x182 \x01(\x0e2\x15.vouch.entry.RecoveryR\brecovery\x12\x19\n" +
 	"\bbuilt_on\x183 \x01(\bR\abuiltOn\x12\x1a\n" +
 	"\bappended\x184 \x01(\bR\bappended\x12\x16\n" +
-	"\x06closed\x187 \x01(\bR\x06closed\x12\x16\n" +
+	"\x06closed\x187 \x01(\bR\x06closed\x12\x12\n" +
+	"\x04turn\x18: \x01(\x04R\x04turn\x12\x16\n" +
 	"\x06writer\x188 \x01(\fR\x06writer\x12\x16\n" +
 	"\x06unread\x18< \x01(\bR\x06unread\x12\x1b\n" +
 	"\bsittings\x18\xaa\x01 \x01(\rR\bsittings\x12\x1a\n" +
@@ -1507,7 +1524,7 @@ const file_entry_proto_rawDesc = "" +
 	"\x06Resent\x12\x17\n" +
 	"\ais_last\x18\x01 \x01(\bR\x06isLast\x12+\n" +
 	"\brevision\x18\x02 \x01(\v2\x0f.vouch.RevisionR\brevision\x12\x12\n" +
-	"\x04work\x18\x03 \x01(\fR\x04work\"\xc4\x02\n" +
+	"\x04work\x18\x03 \x01(\fR\x04work\"\xe1\x02\n" +
 	"\x06Folder\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x16\n" +
@@ -1520,7 +1537,8 @@ const file_entry_proto_rawDesc = "" +
 	"\vrolled_back\x18\a \x01(\bR\n" +
 	"rolledBack\x12%\n" +
 	"\x06taking\x18- \x01(\v2\r.vouch.CursorR\x06taking\x12\x19\n" +
-	"\badded_ns\x18( \x01(\x10R\aaddedNs\x12\x19\n" +
+	"\badded_ns\x18( \x01(\x10R\aaddedNs\x12\x1b\n" +
+	"\bunlisted\x18\xab\x01 \x01(\bR\bunlisted\x12\x19\n" +
 	"\astopped\x18\xaa\x01 \x01(\x04R\astopped\x12!\n" +
 	"\x05forks\x18Z \x03(\v2\v.vouch.ForkR\x05forks\"v\n" +
 	"\x05Aside\x12\x12\n" +

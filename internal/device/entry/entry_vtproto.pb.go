@@ -255,6 +255,7 @@ func (m *Draft) CloneVT() *Draft {
 	r.BuiltOn = m.BuiltOn
 	r.Appended = m.Appended
 	r.Closed = m.Closed
+	r.Turn = m.Turn
 	r.Unread = m.Unread
 	r.Sittings = m.Sittings
 	r.Unmarked = m.Unmarked
@@ -376,6 +377,7 @@ func (m *Folder) CloneVT() *Folder {
 	r.Rebuilding = m.Rebuilding
 	r.RolledBack = m.RolledBack
 	r.AddedNs = m.AddedNs
+	r.Unlisted = m.Unlisted
 	r.Stopped = m.Stopped
 	if rhs := m.Cursor; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *model.Cursor }); ok {
@@ -797,6 +799,9 @@ func (this *Draft) EqualVT(that *Draft) bool {
 	if this.Unmarked != that.Unmarked {
 		return false
 	}
+	if this.Turn != that.Turn {
+		return false
+	}
 	if this.Unread != that.Unread {
 		return false
 	}
@@ -956,6 +961,9 @@ func (this *Folder) EqualVT(that *Folder) bool {
 		}
 	}
 	if this.Stopped != that.Stopped {
+		return false
+	}
+	if this.Unlisted != that.Unlisted {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1865,6 +1873,13 @@ func (m *Draft) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xe0
 	}
+	if m.Turn != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Turn))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xd0
+	}
 	if m.Unmarked {
 		i--
 		if m.Unmarked {
@@ -2238,6 +2253,18 @@ func (m *Folder) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Unlisted {
+		i--
+		if m.Unlisted {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0xa
+		i--
+		dAtA[i] = 0xd8
 	}
 	if m.Stopped != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Stopped))
@@ -2813,6 +2840,9 @@ func (m *Draft) SizeVT() (n int) {
 	if m.Unmarked {
 		n += 3
 	}
+	if m.Turn != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Turn))
+	}
 	if m.Unread {
 		n += 3
 	}
@@ -2963,6 +2993,9 @@ func (m *Folder) SizeVT() (n int) {
 	}
 	if m.Stopped != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Stopped))
+	}
+	if m.Unlisted {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5119,6 +5152,25 @@ func (m *Draft) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Unmarked = bool(v != 0)
+		case 58:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Turn", wireType)
+			}
+			m.Turn = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Turn |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 60:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Unread", wireType)
@@ -5964,6 +6016,26 @@ func (m *Folder) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 171:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Unlisted", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Unlisted = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
