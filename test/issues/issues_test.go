@@ -37,10 +37,15 @@ func TestScriptsFindOnlyTheKnownIssues(t *testing.T) {
 				require.NoError(t, verdict)
 				return
 			}
-			for try := 1; try < chances && !strings.Contains(fmt.Sprint(verdict), s.fault); try++ {
+			fault, races := strings.CutPrefix(s.fault, "?")
+			for try := 1; try < chances && !strings.Contains(fmt.Sprint(verdict), fault) && (!races || verdict != nil); try++ {
 				verdict = s.run(t)
 			}
-			known.Fails(t, s.fault, verdict)
+			if races {
+				known.Races(t, fault, verdict)
+			} else {
+				known.Fails(t, fault, verdict)
+			}
 		})
 	}
 }

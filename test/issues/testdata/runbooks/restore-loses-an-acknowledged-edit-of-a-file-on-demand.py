@@ -1,0 +1,43 @@
+#!/usr/bin/env python3
+"""After a backup, ana edits a file, and then ben, who keeps it on demand, appends to it. Both are acknowledged. After a restore neither is sent again,
+though both devices connect and each still has the bytes of its own edit. The whole file is only in ana's quarantine.
+
+CONTROL=1 takes the backup after the edit by ana.
+"""
+import sys
+from pathlib import Path
+
+sys.path.append(str(Path(__file__).resolve().parent.parent / "runbooks"))
+from rblib import *
+
+
+def story(w):
+    def dd(device, data, *flags):
+        subprocess.run(["dd", f"of={device.shared}/cut.raw", "conv=notrunc,fsync", "status=none", *flags], input=data, check=True)
+        settle(ana, ben)
+
+    c = Cluster(w, "cluster", metas=1).start()
+    c.must("folder", "create", "shared")
+    ana, ben = c.device("ana"), c.device("ben")
+    base, edit = os.urandom(9 << 20), b"ben's work\n"
+    whole = brief(b"ana" + base[3:] + edit)
+    dd(ana, base)
+    need(ben.cmd("evict", "shared").returncode == 0, "evict failed")
+    c.back_up()
+    dd(ana, b"ana")
+    if CONTROL:
+        c.back_up()
+    dd(ben, edit, "oflag=append")
+    need(ana.tree() == {"cut.raw": whole}, "the edit did not arrive")
+    ben.cmd("pause")
+    c.successor().load().open()
+    settle(ana)
+    ben.cmd("resume")
+    settle(ben, ana)
+    if whole in ana.tree().values():
+        return True, "the edit was sent again"
+    items = [(edit in open(q["file"], "rb").read(), q["reason"], ben.cmd("quarantine", "restore", q["id"]).stderr.strip()) for q in ben.quarantine()]
+    return False, f"the folder has neither edit: {ana.tree() == {'cut.raw': brief(base)}}. ana has {len(ana.quarantine())} in quarantine; ben's (has the bytes, why, `restore` says): {items}"
+
+
+main(story)
