@@ -17,7 +17,7 @@ def story(world):
     c.must("member", "add", "shared", "user:ana")
     boss, old = c.device("boss", "shared", "vault"), laptop(c, "ana-laptop", "ana", home="old")
     old.stop()
-    c.must("device", "revoke", "ana-laptop", "--wipe")
+    c.must("device", "revoke", "ana-laptop", *(() if CONTROL else ("--wipe",)))
     new = laptop(c, "ana-new" if CONTROL else "ana-laptop", "ana", "--write", "vault", home="new")
     put(boss.mount + "/vault/master.txt", "for the new laptop alone")
     settle(boss, new)
