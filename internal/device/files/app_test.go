@@ -79,7 +79,7 @@ func (m *member) openOnce(p files.Process, name string, flags int) (*openFile, e
 			attr, f.handle, err = m.Create(f.process, directory, base, flags, 0o644)
 			return err
 		})
-	} else if attr, err = m.Resolve("shared/" + name); err == nil {
+	} else if attr, err = m.Resolve(path.Join("shared", name)); err == nil {
 		if f.handle, err = m.OpenFile(f.process, attr.Node, flags); err != nil {
 			m.Forget(attr.Node, 1)
 		}

@@ -35,6 +35,9 @@ func (c *Core) doubter(n *node) func(reason string, holds bool) {
 		for _, id := range append(known, n.names...) {
 			e := c.get(key{n.folder, id})
 			if !e.exists() {
+				if holds {
+					c.moves().MarkCopy(key{n.folder, id}.shared(), saved, reason)
+				}
 				continue
 			}
 			if now := e.Saved.GetContent(); e.inode() == n.inode && (entry.SameContent(now, saved) || content.Unhashed(saved) && now.GetSize() == saved.GetSize()) {

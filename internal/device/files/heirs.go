@@ -19,7 +19,7 @@ func (c *Core) arrive(p Process, parent *file, place *wire.Place, kind wire.Kind
 	} else if e.isDir() {
 		c.noteRemade(e)
 	}
-	if e.Place = place; e.Agreed == nil && c.crossedFrom(e).isPrivate() {
+	if e.Place = place; c.moves().Create(e.view()).IsPrivate() && e.Agreed == nil {
 		e.Ignored = true
 	}
 	c.touch(parent)

@@ -1,20 +1,18 @@
 package files
 
 import (
-	"slices"
+	"os"
 
 	"vouch/internal/device/entry"
 	"vouch/internal/device/moving"
 	"vouch/internal/device/outbox"
+	"vouch/internal/device/seen"
 	"vouch/internal/device/tree"
 	"vouch/internal/wire"
 )
 
-// See moving.Moves.
-const (
-	movingTable table = 'V'
-	movedTable  table = '>'
-)
+// See moving.Tables.
+const movingTable, movedTable, copiedTable, refusedTable table = 'V', '>', '<', '^'
 
 type moves = moving.Folder
 
@@ -23,17 +21,27 @@ type forMoves struct{ view }
 
 func (c *Core) moves() moving.Moves {
 	return moving.Moves{
-		Core: forMoves{view{c}}, Index: c.index, Table: tree.Table(movingTable), Ended: tree.Table(movedTable),
-		Device: c.cfg.Device, Clock: c.cfg.Clock, Stopwatch: c.cfg.Stopwatch,
+		Core: forMoves{view{c}}, Index: c.index, Device: c.cfg.Device, Tick: c.intent.Tick,
+		Tables: moving.Tables{Waiting: tree.Table(movingTable), Idle: tree.Table(movedTable), Copies: tree.Table(copiedTable), Refused: tree.Table(refusedTable)},
+	}
+}
+
+func (c *Core) noteReader(h *handle) {
+	if h.Access() != os.O_WRONLY {
+		c.moves().Open(c.entryOf(h.node).view(), c.intent.Program(h.Opener).Run())
 	}
 }
 
 func (v forMoves) State(f *tree.Folder) *moving.Folder { return &ownFolder(f).moves }
-func (v forMoves) Original(k tree.Key) tree.File       { return v.c.crossedFrom(v.file(k)).view() }
+func (v forMoves) Mark(k tree.Key, reason string)      { v.c.markDoubt(v.file(k), reason) }
 func (v forMoves) IsRuledOut(k tree.Key) bool          { return v.c.rules.IsRuledOut(v.Get(k)) }
-func (v forMoves) HasOps(f *tree.Folder) bool          { return len(ownFolder(f).queue.Ops) > 0 }
 func (v forMoves) IsInDoubt(f *tree.Folder) bool       { return f.Member && ownFolder(f).queue.Held }
 func (v forMoves) WantReview()                         { v.c.attend.raise() }
+
+func (v forMoves) Unqueue(k tree.Key) bool {
+	v.c.unqueueSaves(v.file(k))
+	return !v.IsQueued(k) && v.Get(k).Remote == nil
+}
 
 func (v forMoves) WasDeletedHere(k tree.Key) bool {
 	_, was := v.c.workOn(ownKey(k)).Ops.Last(wire.Op_DELETE)
@@ -49,13 +57,15 @@ func (v forMoves) IsBeingJudged(k tree.Key) bool {
 	return n != nil && n.work != nil && n.work.Held == "" && len(n.handles) == 0
 }
 
-func (v forMoves) Ops(k tree.Key) moving.Ops {
-	ops := v.c.queued[ownKey(k)]
-	if len(ops) == 0 {
-		return moving.Ops{}
+func (v forMoves) Inherit(copied, original tree.File, theirs seen.Sum) {
+	v.c.intent.Inherit(copied, original, theirs)
+}
+
+func (v forMoves) DraftSize(k tree.Key) (size uint64, hasDraft bool) {
+	if n := v.c.byEntry[ownKey(k)]; n != nil && n.work != nil {
+		return uint64(n.work.draft.Size()), true
 	}
-	last, saves := ops[len(ops)-1], func(o *op) bool { return o.Op.Verb == wire.Op_CREATE || o.Op.Verb == wire.Op_WRITE }
-	return moving.Ops{First: ops[0].Position, Last: last.Position, Saves: slices.ContainsFunc(ops, saves), IsParked: last.State == outbox.Parked}
+	return 0, false
 }
 
 func (v forMoves) Release(k tree.Key, fate moving.Fate) {
@@ -64,7 +74,7 @@ func (v forMoves) Release(k tree.Key, fate moving.Fate) {
 	v.c.changeOp(o, func() {
 		if o.Op.Moved = fate == moving.Arrived; fate == moving.Lost && o.Op.Kind != wire.Kind_DIRECTORY {
 			o.Op.Parent = noRevision
-			v.c.notify(tree.PathOfOp(v, o.view()), "it was moved to another folder, but its copy there was discarded or lost, so it has come back")
+			v.c.notify(tree.PathOfOp(v, o.view()), "a move to another folder deleted it, but it came or changed after the copying, or its copy was discarded or lost, so it has come back")
 		}
 	})
 	v.c.outbox.Offer(o)

@@ -199,6 +199,7 @@ func (c *Core) endLingering() {
 
 // rebind gives one entry's inode to another, which has none.
 func (c *Core) rebind(from, to *file) {
+	c.moves().Pass(from.shared(), to.id)
 	to.Inode, to.Link, to.Draft, to.JournalOf = from.inode(), from.Link, from.Draft, from.JournalOf
 	from.Inode, from.Link, from.Draft, from.JournalOf = c.newID(), 0, nil, 0
 	to.ChangedNs, to.Lineage, from.Lineage = from.ChangedNs, from.Lineage, 0

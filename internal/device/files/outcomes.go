@@ -46,6 +46,7 @@ func (c *Core) finishAnswered(f *folder) {
 				e.Landed = o.Outcome.File
 			}
 		}
+		c.moves().Acknowledged(o.view())
 		c.drop(o)
 		if e != nil && o.Outcome.File != e.id {
 			c.continueInCopy(e, o)
@@ -88,6 +89,7 @@ func (c *Core) isFree(f *folder, place *wire.Place) bool {
 
 // reassign gives all of an entry's queued ops to another, after its own.
 func (c *Core) reassign(ops []*op, to key) {
+	c.moves().Pass(ops[0].key().shared(), to.id)
 	delete(c.queued, ops[0].key())
 	c.queued[to] = append(c.queued[to], ops...)
 	for _, o := range ops {

@@ -134,7 +134,7 @@ func (c *Core) noteUnlink(p Process, e *file) {
 // noteLeaver runs as a program takes an entry's name away.
 func (c *Core) noteLeaver(p Process, e *file) {
 	c.intent.Leave(p, e.view())
-	c.moves().ForgetCopy(e.shared())
+	c.moves().Leave(e.shared())
 	e.StillNeeded, e.UnsyncedIn = false, nil
 }
 

@@ -32,6 +32,7 @@ func (c *Core) takePurges(folder uint64, purges []*wire.Purge) {
 
 // dropPurged keeps nothing of a file, not even work that builds on it.
 func (c *Core) dropPurged(e *file) {
+	c.moves().Purge(e.shared())
 	if e.Draft != nil || e.Unsent != nil || slices.ContainsFunc(c.queued[e.key], func(o *op) bool { return o.Bytes != nil }) {
 		c.notify(c.path(e), wire.WasPurged+", so its unsent changes here were dropped with it")
 	}

@@ -65,7 +65,7 @@ func (c *Core) disclaimJournals(e *file) {
 // noteOpening runs before a file is opened.
 func (c *Core) noteOpening(h *handle) error {
 	n, e := h.node, c.entryOf(h.node)
-	if e == nil || !h.Writable() {
+	if c.noteReader(h); e == nil || !h.Writable() {
 		return nil
 	}
 	if h.Flags&(os.O_TRUNC|os.O_APPEND) == 0 && n.work != nil && n.work.RefusesEdits() {

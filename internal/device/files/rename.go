@@ -35,7 +35,7 @@ func (c *Core) Rename(p Process, from Node, fromName string, to Node, toName str
 	oldParent, occupant := c.parent(e), c.at(newParent.folder, place)
 	switch {
 	case newParent.folder != e.folder:
-		c.noteCrossing(e, newParent.folder, place)
+		c.moves().Refuse(e.view(), newParent.folder.shared(), place, c.intent.Program(p).Run(), e.isPrivate() && c.rules.Renaming(e.view(), place).Frees())
 		return syscall.EXDEV
 	case occupant != nil && mode == NoReplace:
 		return syscall.EEXIST
@@ -120,6 +120,8 @@ func (c *Core) move(p Process, e *file, place *wire.Place) {
 		}
 		if occupant.Kind != e.Kind {
 			c.guardDeletion(p, occupant)
+		} else if occupant.Agreed == nil {
+			c.moves().Pass(occupant.shared(), e.id)
 		}
 		c.noteLeaver(p, occupant)
 		c.linger(occupant)

@@ -57,6 +57,7 @@ func (c *Core) Reopen(number Handle, node Node, opener Process, flags int) error
 		return err
 	}
 	fresh, h := c.addHandle(opener, c.byNumber[node], flags|vfs.Reopened)
+	c.noteReader(h)
 	delete(c.handles, fresh)
 	c.handles[number] = h
 	return nil

@@ -3,6 +3,7 @@ package files
 import (
 	"vouch/internal/device/entry"
 	"vouch/internal/device/intent"
+	"vouch/internal/device/moving"
 	"vouch/internal/device/seen"
 	"vouch/internal/device/tree"
 	"vouch/internal/wire"
@@ -21,11 +22,12 @@ func (c *Core) noteSaveBy(program *seen.Program, e *file, saved *entry.Stored, o
 	}
 	c.intent.Save(program, e.view(), func() { c.noteSave(e, saved, op, staleParent, known) })
 	e.ByVersionControl = e.Unsent != nil && program.IsVersionControl()
+	c.moves().Saved(e.view())
 }
 
 // guardDeletion runs before a program takes a file away.
 func (c *Core) guardDeletion(p Process, e *file) {
-	if c.intent.Delete(p, e.view()) {
+	if !c.moves().Remove(e.view(), func() moving.Deleter { return c.intent.Deleter(p, e.view()) }) && c.intent.Delete(p, e.view()) {
 		c.voidDeletion(e.shared())
 	}
 }

@@ -23,13 +23,10 @@ type programs struct {
 	unreleased map[*handle]struct{} // Closed after an fsync, and perhaps not released.
 	aftermath  *aftermath.Watch
 	refreshed  *simplelru.LRU[key, refreshed] // By index.
-	// crossings has the entries that programs were told to copy to another folder, by where to.
-	crossings *simplelru.LRU[spot, key]
 }
 
 func newPrograms() programs {
-	crossings, _ := simplelru.NewLRU[spot, key](maxCrossings, nil) // It only fails for a bad size.
-	return programs{unreleased: map[*handle]struct{}{}, awaited: map[Handle]*handle{}, crossings: crossings}
+	return programs{unreleased: map[*handle]struct{}{}, awaited: map[Handle]*handle{}}
 }
 
 // Explain has status say, once for a folder, why the mount has refused a call there.

@@ -97,3 +97,16 @@ func (p *Program) CopiesOnlyTo(ending string) bool {
 	to := p.named.To
 	return strings.HasSuffix(to, "/"+ending) || strings.HasSuffix(path.Join(to, path.Base(p.named.From[0])), "/"+ending)
 }
+
+// WasGiven reports whether p's command line names a path that ends so.
+func (p *Program) WasGiven(ending string) bool {
+	return slices.ContainsFunc(p.operands().From, func(from string) bool { return strings.HasSuffix(from, "/"+ending) })
+}
+
+// MoveByCopy has p know a copy that it has made just as it knew the original.
+func (p *Program) MoveByCopy(from, to Target) {
+	if r, knows := p.own(from); knows {
+		r.Revision, r.RevisionOf = ID{}, to.File
+		p.put(to, r)
+	}
+}

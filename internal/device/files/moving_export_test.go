@@ -1,0 +1,16 @@
+package files
+
+import "bytes"
+
+// PretendSixthReleaseMoves leaves of each move's record only what that release stored.
+func (c *Core) PretendSixthReleaseMoves() {
+	const stored = 26
+	c.locked(func() {
+		for _, f := range c.all {
+			for _, id := range c.lastParts(movingTable.in(f)) {
+				c.index.Put(movingTable.in(f, id), bytes.Clone(c.index.Get(movingTable.in(f, id))[:stored]))
+			}
+		}
+		c.deleteAll(copiedTable.key())
+	})
+}

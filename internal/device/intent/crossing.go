@@ -1,0 +1,28 @@
+package intent
+
+import (
+	"vouch/internal/device/habits"
+	"vouch/internal/device/moving"
+	"vouch/internal/device/seen"
+	"vouch/internal/device/tree"
+)
+
+// Deleter describes a program that removes a name to package moving.
+func (j *Judge) Deleter(p Process, e tree.File) moving.Deleter {
+	program, t := j.Program(p), j.TargetOf(e)
+	return moving.Deleter{
+		Run: program.Run(), Refills: habits.ClearsItsWay.Of(j.statusOf(p).Command.Name) || program.IsVersionControl(), WasGiven: program.WasGiven,
+		Knows: program.KnowsFirstHand(t), Holds: program.KnowsFirstHand(t) && program.Holds(t),
+	}
+}
+
+// Inherit is as in moving.Core.
+func (j *Judge) Inherit(copied, original tree.File, theirs seen.Sum) {
+	if j.TargetOf(copied).Theirs == theirs {
+		return
+	}
+	j.core.SetOrigin(copied.Key, theirs, j.tick())
+	if mover := j.birthOf(copied).author; mover != nil && original.Saved != nil {
+		mover.MoveByCopy(j.TargetOf(original), j.TargetOf(copied))
+	}
+}

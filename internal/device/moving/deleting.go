@@ -1,0 +1,137 @@
+package moving
+
+import (
+	"vouch/internal/device/entry"
+	"vouch/internal/device/timings"
+	"vouch/internal/device/tree"
+)
+
+// A move may delete only what it has copied.
+
+// Deleter is a program that removes a name.
+type Deleter struct {
+	Run     uint64
+	Refills bool // It deletes a file in order to make it anew, as version control and tar do.
+	Knows   bool // It has read or saved the file itself.
+	Holds   bool // It has just what the file holds now.
+	// WasGiven reports whether a path is on its command line.
+	WasGiven func(path string) bool
+}
+
+func (d Deleter) isMoverOf(r record) bool { return r.Link.ByRename && d.Run != 0 && d.Run == r.Copier }
+
+// hasMissed reports whether a colleague has changed a file since it was copied.
+func hasMissed(copied, now version) bool {
+	return now.Theirs != 0 && now.Theirs != copied.Theirs && (now.Sum != copied.Sum || now.Sum == 0)
+}
+
+// Remove runs before a program deletes an entry. It reports the end of a rename, whose copy has just the same bytes.
+func (m Moves) Remove(e tree.File, deleter func() Deleter) (isMoved bool) {
+	if m.isIdle() {
+		return false
+	} else if e.Agreed == nil {
+		m.passOn(e)
+		return false
+	}
+	by := deleter()
+	r, found := m.in(m.Idle, e.Key)
+	if found = found && m.isLive(e.Folder, r) && (by.isMoverOf(r) || m.stillHasCopy(r)); !found {
+		m.forget(e.Key)
+	}
+	if e.IsDir() {
+		if found {
+			m.spareArrivals(e, r.BeganNs, 0)
+		}
+		if !r.Link.ByRename || !m.stillHasCopy(r) { // Its deletion has nothing to wait for.
+			m.forget(e.Key)
+		}
+		return false
+	}
+	now := m.versionOf(e)
+	if !found || !r.Copied.mayEqual(now) || hasMissed(r.Copied, now) {
+		twin := m.twinOf(e)
+		if !twin.Exists() || twin.Kind != e.Kind || !m.versionOf(twin).mayEqual(now) {
+			m.forget(e.Key)
+			if found && (by.isMoverOf(r) || hasMissed(r.Copied, now) && !by.Holds && !by.Refills) || m.isLeftOut(e, by) {
+				m.put(m.Waiting, e.Key, record{IsUncopied: true})
+			}
+			return false
+		}
+		r = m.tie(e, twin, record{Copied: now, BeganNs: m.Tick()})
+	}
+	if r.RefillUntilNs = 0; !by.isMoverOf(r) && (by.Refills || by.Knows && by.Run != r.Copier) {
+		r.RefillUntilNs = m.Tick() + int64(timings.Rendering)
+	}
+	copied := m.get(m.keyOf(r))
+	if copied.Exists() && !m.review(e, copied, &r) {
+		m.forget(e.Key)
+		return false
+	}
+	isSame := copied.Exists() && copied.Draft == nil && m.versionOf(copied).mayEqual(now)
+	if isSame && copied.IsPrivate() && m.Core.Unqueue(e.Key) {
+		m.forget(e.Key)
+		return true
+	} else if copied.Exists() && !r.IsUnsure {
+		m.carry(e, copied, &r)
+	}
+	m.put(m.Waiting, e.Key, r)
+	return isSame && by.isMoverOf(r) && m.versionOf(copied).isComparable(now)
+}
+
+// stillHasCopy is false once a copy is gone, or has been made into a private file.
+func (m Moves) stillHasCopy(r record) bool {
+	e := m.get(m.keyOf(r))
+	return e.Exists() && (e.IsDir() || m.fateOf(r) != Lost && (!e.IsPrivate() || m.versionOf(e).mayEqual(r.Copied)))
+}
+
+// twinOf returns what has an entry's path in the copy of a directory above it. Links and empty files are copied unread.
+func (m Moves) twinOf(e tree.File) tree.File {
+	parent := tree.Parent(m.Core, e)
+	if parent.Entry == nil {
+		return tree.File{}
+	}
+	var directory tree.File
+	if r, found := m.in(m.Idle, parent.Key); found && m.isLive(e.Folder, r) {
+		directory = m.get(m.keyOf(r))
+	} else {
+		directory = m.twinOf(parent)
+	}
+	if !directory.Exists() {
+		return tree.File{}
+	}
+	return m.Core.Child(directory.Key, string(e.Place.Name))
+}
+
+// isLeftOut reports a file with no copy, whose deleter is ending the move of a directory above it.
+func (m Moves) isLeftOut(e tree.File, by Deleter) bool {
+	arrived, isNewer := e.Saved.GetArrivedNs(), false
+	for above := tree.Parent(m.Core, e); above.Entry != nil && !above.IsRoot(); above = tree.Parent(m.Core, above) {
+		if r, found := m.in(m.Idle, above.Key); found && m.isLive(e.Folder, r) && m.stillHasCopy(r) {
+			if isNewer = isNewer || isTheirs(e) && arrived > r.BeganNs; by.isMoverOf(r) {
+				return true
+			}
+		}
+		if isNewer && by.WasGiven(m.Core.Path(above)) {
+			return true
+		}
+		arrived = max(arrived, above.Saved.GetArrivedNs())
+	}
+	return false
+}
+
+func isTheirs(e tree.File) bool { return entry.VersionOf(e.Saved).Theirs != 0 }
+
+// spareArrivals runs as a directory that was copied goes. It brings back what colleagues had added since the copying began.
+func (m Moves) spareArrivals(directory tree.File, beganNs, arrivedNs int64) {
+	for id := range m.Core.Leavers(directory.Key) {
+		e := m.Core.Get(directory.Folder.Key(id))
+		arrived := max(arrivedNs, e.Saved.GetArrivedNs())
+		switch _, _, isCopied := m.recorded(e.Key); {
+		case e.Exists():
+		case e.IsDir():
+			m.spareArrivals(e, beganNs, arrived)
+		case !isCopied && isTheirs(e) && arrived > beganNs:
+			m.put(m.Waiting, e.Key, record{IsUncopied: true})
+		}
+	}
+}
