@@ -55,7 +55,7 @@ func (c *Core) change(ctx context.Context, p Process, n *node, h *handle, change
 		if err = c.keepSaves(h, change); err != nil {
 			w = n.work
 		} else {
-			mixes := c.beginStalePatch(ctx, n, p, change)
+			mixes := c.beginStalePatch(ctx, h, p, change)
 			if w, err = c.workFor(n, p, h, change); mixes && w != nil {
 				w.Mixes = true
 			}

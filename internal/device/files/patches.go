@@ -6,25 +6,26 @@ import (
 
 	"vouch/internal/device/content"
 	"vouch/internal/device/entry"
+	"vouch/internal/device/intent"
 	"vouch/internal/device/seen"
 	"vouch/internal/wire"
 )
 
 // A patch means something only on the bytes that its program knows. So a stale program's draft begins as
-// a copy of those, from the servers. Failing that it begins as the colleague's, and its conflict copy is marked.
+// a copy of those, from the servers. Failing that, or if others are reading the colleague's, it begins as those, and its conflict copy is marked.
 
 // rebasePatience is how long a write waits for that copy.
 const rebasePatience = 10 * time.Second
 
 // beginStalePatch runs before an edit. It may unlock the core, and reports whether the edit will mix two revisions.
-func (c *Core) beginStalePatch(ctx context.Context, n *node, p Process, change edit) (mixes bool) {
-	e := c.entryOf(n)
+func (c *Core) beginStalePatch(ctx context.Context, h *handle, p Process, change edit) (mixes bool) {
+	n, e := h.node, c.entryOf(h.node)
 	if n.work != nil {
 		return false
 	}
-	known, isStale := c.intent.StalePatch(p, e.view(), change.evidence())
-	if !isStale {
-		return false
+	known, isStale := c.intent.StalePatch(p, &h.Handle, change.evidence())
+	if !isStale || intent.IsShownToOthers(p, n) {
+		return isStale
 	}
 	size, name := int64(e.Saved.Content.GetSize()), c.nameOf(e)
 	c.unlock()
@@ -32,7 +33,7 @@ func (c *Core) beginStalePatch(ctx context.Context, n *node, p Process, change e
 	c.mu.Lock()
 	if draft == nil {
 		return true
-	} else if n.work != nil || c.entryOf(n) == nil {
+	} else if n.work != nil || c.entryOf(n) == nil || intent.IsShownToOthers(p, n) {
 		draft.Discard()
 		return true
 	}

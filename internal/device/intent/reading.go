@@ -45,9 +45,11 @@ func (j *Judge) OpenToRead(h *Handle) (isWatched bool) {
 			j.rereadings[h], isWatched = program.Reread(t, string(e.Place.GetName()), size), true
 		default:
 			j.noteRead(program, n, e.Place, t)
+			h.isWatched = h.isWatched || h.Writable() && size > 0 && j.seen.IsAnyoneStale(t)
 		}
 	}
-	return isWatched
+	h.isWatched = h.isWatched || isWatched
+	return h.isWatched
 }
 
 // OpenEarlier hears that a process has opened an earlier revision of a file, which is shown beside it.
@@ -75,6 +77,9 @@ func (h *Handle) HasMisread() bool { return h.misreading.Stands() }
 // Read hears of a read. One into the kernel's cache may be filling a mapping.
 func (j *Judge) Read(h *Handle, offset, end int64, intoCache bool) {
 	n, version := h.Inode, entry.VersionOf(j.savedOf(h.Inode))
+	if end > offset && !n.Draft().hidesLastSave() {
+		h.readTo = max(h.readTo, end)
+	}
 	if r := j.rereadings[h]; r != nil && !n.Draft().hidesLastSave() {
 		r.Reach(version, end, intoCache)
 	} else if n.Draft() == nil && h.misreading.Mend(version.Content, offset, end) {
@@ -87,6 +92,7 @@ func (j *Judge) Read(h *Handle, offset, end int64, intoCache bool) {
 // FailRead takes back the reading that an open counted as. What the program saves next may be all that it could make
 // without the file, so even this device's own content then counts as a colleague's.
 func (j *Judge) FailRead(h *Handle, offset, end int64) {
+	h.readTo = min(h.readTo, 1) // It is a glance at most.
 	if r := j.rereadings[h]; r != nil {
 		r.NoteFailure()
 		return

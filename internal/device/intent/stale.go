@@ -35,13 +35,15 @@ func (j *Judge) judgeEdit(p Process, h *Handle, change Edit) bool {
 			w.Mixes = true // Its stores come in whole pages of the colleague's bytes.
 		}
 	}
-	changed := j.judgeWriter(cmp.Or(p, h.Opener), h, max(harm, h.harm))
+	changed := j.judgeWriter(p, h, max(harm, h.harm))
 	w.isRedirection = w.Changes == 0 && change.Empties && w.Author.IsShell()
 	return changed
 }
 
 func (j *Judge) judgeWriter(p Process, h *Handle, harm seen.Harm) bool {
-	n, w, program, e := h.Inode, h.Inode.Draft(), j.Program(p), j.entryOf(h.Inode)
+	n, w, e := h.Inode, h.Inode.Draft(), j.entryOf(h.Inode)
+	program, isInformed := j.writerOf(p, h)
+	p = cmp.Or(p, h.Opener)
 	parent, wasUnread := w.Parent, w.Unread
 	if program.BeginWriting(); e.Entry != nil {
 		j.descend(p, e.Folder, cmp.Or(e.Intended, e.Place))
@@ -59,7 +61,7 @@ func (j *Judge) judgeWriter(p Process, h *Handle, harm seen.Harm) bool {
 		} else if harm == seen.Replace && parent == nil && j.core.HasShownFallback(e.Key) { // It may be made from that.
 			parent = NoRevision
 		} else if harm != seen.Append {
-			if hasRead := program.HasRead(t); w.isRedirection && p == w.lastWriter {
+			if hasRead := isInformed || program.HasRead(t); w.isRedirection && p == w.lastWriter {
 				w.Unread = w.Unread && !hasRead
 			} else {
 				w.Unread = w.Unread || !hasRead
@@ -82,11 +84,13 @@ func (j *Judge) judgeWriter(p Process, h *Handle, harm seen.Harm) bool {
 }
 
 // StalePatch runs before an inode's first edit. If that is a stale program's patch, it returns what the program knows.
-func (j *Judge) StalePatch(p Process, e tree.File, change Edit) (_ seen.Record, isOne bool) {
+func (j *Judge) StalePatch(p Process, h *Handle, change Edit) (_ seen.Record, isOne bool) {
+	e := j.entryOf(h.Inode)
 	if p == 0 || entry.VersionOf(e.GetSaved()).Theirs == 0 || new(seen.Overwriting).Add(change.asSeen(), int64(e.Saved.Content.GetSize())) != seen.Patch {
 		return seen.Record{}, false
 	}
-	program, t := j.Program(p), j.TargetOf(e)
+	program, _ := j.writerOf(p, h)
+	t := j.TargetOf(e)
 	return program.Known(t), program.Stale(t, seen.Patch)
 }
 

@@ -22,6 +22,7 @@ type threadStat struct {
 	parent, session vfs.Process
 	group           vfs.Process
 	hasTerminal     bool
+	isKernel        bool
 	exiting, forked bool
 	hasWaited       bool // It has collected a child.
 	// signalled is set on every thread of a killed process, and on all but the one that ends a process by itself.
@@ -84,7 +85,7 @@ func parseStat(line []byte) (threadStat, bool) {
 		userField, systemField, threadsField, startField                 = 14, 15, 20, 22
 		groupField, childFaultsField, stackField                         = 5, 11, 28
 		ignoresField, catchesField, exitField                            = 33, 34, 52
-		flagExiting, flagForked, flagSignalled                           = 0x4, 0x40, 0x400
+		flagExiting, flagForked, flagSignalled, flagKernel               = 0x4, 0x40, 0x400, 0x200000
 	)
 	nameEnd := max(0, bytes.LastIndexByte(line, ')'))
 	// Every close comes here, so it is one pass. No field that is wanted has a sign.
@@ -105,7 +106,7 @@ func parseStat(line []byte) (threadStat, bool) {
 	return threadStat{
 		name: string(line[min(bytes.IndexByte(line, '(')+1, nameEnd):nameEnd]), state: line[nameEnd+2],
 		parent: vfs.Process(number(parentField)), session: vfs.Process(number(sessionField)), hasTerminal: number(terminalField) != 0,
-		exiting: flags&flagExiting != 0, forked: flags&flagForked != 0, signalled: flags&flagSignalled != 0,
+		exiting: flags&flagExiting != 0, forked: flags&flagForked != 0, signalled: flags&flagSignalled != 0, isKernel: flags&flagKernel != 0,
 		cpu:     time.Duration(number(userField)+number(systemField)) * tick,
 		threads: number(threadsField), started: number(startField),
 		group: vfs.Process(number(groupField)), stack: number(stackField), hasWaited: number(childFaultsField) > 0,

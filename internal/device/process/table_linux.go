@@ -139,7 +139,7 @@ func (t *Table) Describe(p vfs.Process) (info vfs.ProcessInfo, alive bool) {
 	case w.pidfd < 0:
 		return info, p == Outsider || !errors.Is(unix.Kill(int(p), 0), unix.ESRCH)
 	case visible:
-		info = vfs.ProcessInfo{Stamp: stat.started + 1, Started: stat.started, Parent: stat.parent}
+		info = vfs.ProcessInfo{Stamp: stat.started + 1, Started: stat.started, Parent: stat.parent, IsKernel: stat.isKernel}
 		info.IsFork, info.Image, info.Group = stat.forked, stat.stack, stat.group
 		info.HasTerminal, info.Rests = stat.hasTerminal, func() bool { return t.rests(p) }
 		w.noteOutput(stat)

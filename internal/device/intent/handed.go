@@ -1,0 +1,32 @@
+package intent
+
+import (
+	"os"
+
+	"vouch/internal/device/seen"
+)
+
+// A write is judged by its open file, and not only by the process that makes it.
+
+// writerOf returns the program that a write is judged by, and whether the opener has read the file for it. p is zero for mapped pages.
+func (j *Judge) writerOf(p Process, h *Handle) (_ *seen.Program, isInformed bool) {
+	if p == h.Opener || h.Use == nil {
+		return j.Program(h.Opener), false
+	} else if p == 0 || j.Program(p).IsKernel() {
+		return h.Use.program, false // It may have ended.
+	}
+	program, e := j.Program(p), j.entryOf(h.Inode)
+	if e.GetSaved() == nil {
+		return program, false
+	}
+	handed, t := seen.Handed{Opener: h.Use.program, CanRead: h.canShowLastSave(), ReadTo: h.readTo, Size: j.savedSize(h.Inode)}, j.TargetOf(e)
+	program.WriteThrough(handed, t)
+	return program, handed.IsInformed(t)
+}
+
+func (h *Handle) canShowLastSave() bool { return h.Access() != os.O_WRONLY && h.Flags&os.O_TRUNC == 0 }
+
+// IsShownToOthers reports whether an inode's bytes may have been read through an open file that a process did not open. They must then stay beneath it.
+func IsShownToOthers(p Process, n Inode) bool {
+	return anyOf(n.Handles(), func(h *Handle) bool { return h.Opener != p && h.canShowLastSave() && (!h.isWatched || h.readTo > 0) })
+}
