@@ -136,7 +136,7 @@ func (a *Admin) Invite(ctx context.Context, change *wire.Change, user string, na
 		}
 		named[name] = true
 		keys[i] = identity.NewKey()
-		change.AddDevices = append(change.AddDevices, &wire.Device{Name: name, User: user, TokenKey: identity.PublicKey(keys[i])})
+		change.AddDevices = append(change.AddDevices, &wire.Device{Name: name, User: user, TokenKey: identity.PublicKey(keys[i]), Maker: personIn(ctx)})
 	}
 	if change.Keep != wire.Change_ALL && change.Keep != wire.Change_RETURNING { // First, since a name that is no longer revoked could not be told from any other.
 		if err := a.forgetRevoked(ctx, names); err != nil {

@@ -52,7 +52,11 @@ func (a *Admin) changeTrust(ctx context.Context, change *wire.TrustChange) error
 			return err
 		}
 	}
-	return a.Meta.ChangeTrust(ctx, change)
+	err := a.Meta.ChangeTrust(ctx, change)
+	if err == nil && (change.RemoveAdmins != nil || change.Rotate != nil) { // Those end tokens.
+		a.keepDecisions(ctx)
+	}
+	return err
 }
 
 // EachDevice visits every device, with what has been heard of it.

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"path/filepath"
+	"slices"
 	"sync"
 	"time"
 
@@ -34,6 +35,47 @@ func (a *Admin) decisionLog(ctx context.Context) decisions.Log {
 		return a.Meta.Decisions(ctx, request)
 	}
 }
+
+// update first hands back what a copy has and the cluster has lost, since afterwards nothing shows that.
+func (a *Admin) update(ctx context.Context, home string, update func(decisions.Copy, decisions.Log) (uint64, error)) (uint64, error) {
+	kept := a.copyIn(home)
+	if kept.Outruns(a.decisionLog(ctx)) {
+		all, _ := kept.Read() // Repeat reports a damaged page.
+		if err := a.repeatAccess(ctx, all, a.author(), func(line string) { a.Warn("The servers have gone back. " + line) }); err != nil {
+			return 0, err
+		}
+	}
+	return update(kept, a.decisionLog(ctx))
+}
+
+// HandBack does as a device does when it connects: if the copies within reach show that the servers have gone back,
+// it takes away again the access that they have forgotten about, which raises the alarm. It gives up on a cluster that is down.
+func (a *Admin) HandBack(ctx context.Context) {
+	asking, cancel := context.WithTimeout(ctx, time.Second)
+	defer cancel()
+	keeping, err := a.Meta.Keeping(asking, &wire.Keeping{})
+	if err != nil {
+		return
+	}
+	done := make(chan struct{})
+	go func() { // The backups may be on a mount that hangs.
+		defer close(done)
+		for _, home := range slices.Insert(keeping.Directories, 0, []byte(a.Dir)) {
+			if !a.copyIn(string(home)).Outruns(a.decisionLog(ctx)) {
+				continue
+			} else if _, err := a.update(ctx, string(home), decisions.Copy.Extend); err != nil {
+				a.Warn(fmt.Sprintf("%s has decisions that the servers had lost, and is not up to date: %v", home, err))
+			}
+		}
+	}()
+	select {
+	case <-done:
+	case <-time.After(wire.KeepingTime):
+	}
+}
+
+// author is this administrator's name where devices' names go.
+func (a *Admin) author() string { return a.Dialer.Credentials.Peer().Name + wire.AdministratorSuffix }
 
 // ordered is audited for what a restore must repeat. do may add to the order what it finds out.
 func (a *Admin) ordered(ctx context.Context, order *wire.Order, do func() (outcome string, _ error)) error {
@@ -95,7 +137,7 @@ func (a *Admin) KeepInBatches(ctx context.Context) (stop func()) {
 func (a *Admin) copyDecisions(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, keepingPatience)
 	defer cancel()
-	if _, err := a.copyIn(a.Dir).Extend(a.decisionLog(ctx)); err != nil {
+	if _, err := a.update(ctx, a.Dir, decisions.Copy.Extend); err != nil {
 		a.Warn(fmt.Sprintf("This administrator's directory has no copy of the latest decisions: %v", err))
 	}
 	done := make(chan error, 1)
@@ -134,7 +176,7 @@ func (a *Admin) awaitKept(ctx context.Context) error {
 
 // ClearUnkept ends the alarm about decisions that have not reached the backups, until those are next written.
 func (a *Admin) ClearUnkept(ctx context.Context) error {
-	if _, err := a.copyIn(a.Dir).Mend(a.decisionLog(ctx)); err != nil {
+	if _, err := a.update(ctx, a.Dir, decisions.Copy.Mend); err != nil {
 		return err
 	}
 	return a.audited(ctx, "leave decisions out of the backups until those are next written", func() (string, error) {
@@ -152,18 +194,20 @@ func (a *Admin) KeepBeside(ctx context.Context, dir string, update func(decision
 	archive, err := backup.Peek(dir)
 	if err != nil {
 		return fmt.Errorf("%s cannot be read as a directory of backups from here", dir)
-	} else if m, err := archive.Manifest(0); err != nil {
+	}
+	m, err := archive.Manifest(0)
+	if err != nil {
 		return err
 	} else if !bytes.Equal(m.Cluster, a.Dialer.Credentials.Cluster()) {
 		return fmt.Errorf("the backups in %s are of another cluster", dir)
 	}
-	through, err := update(a.copyIn(dir), a.decisionLog(ctx))
+	through, err := a.update(ctx, dir, update)
 	if err != nil {
 		return err
 	}
 	ctx, cancel := context.WithTimeout(ctx, keepingPatience)
 	defer cancel()
-	_, err = a.Meta.Keeping(ctx, &wire.Keeping{Directories: [][]byte{[]byte(dir)}, Through: through})
+	_, err = a.Meta.Keeping(ctx, &wire.Keeping{Directories: [][]byte{[]byte(dir)}, Through: through, BackupNs: m.Began.UnixNano()})
 	return err
 }
 
@@ -181,7 +225,7 @@ func (a *Admin) FollowDecisions(ctx context.Context, dir string) error {
 		return err
 	}
 	for clock.Sleep(ctx, keepingPause) {
-		if page, _ := a.Meta.Decisions(ctx, last); err == nil && len(page.GetAll()) == 0 {
+		if page, _ := a.Meta.Decisions(ctx, last); err == nil && (page == nil || len(page.All) == 0 && page.Last == last.After) {
 			continue
 		}
 		before := err

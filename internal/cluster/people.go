@@ -44,7 +44,7 @@ func (a *Admin) AddFarmToken(ctx context.Context, group string, valid, forgetAft
 	}
 	key := identity.NewKey()
 	name := hex.EncodeToString(identity.PublicKey(key)[:4])
-	listed := &wire.FarmToken{Name: name, PublicKey: identity.PublicKey(key), ValidNs: int64(valid), ForgetAfterNs: int64(forgetAfter)}
+	listed := &wire.FarmToken{Name: name, PublicKey: identity.PublicKey(key), ValidNs: int64(valid), ForgetAfterNs: int64(forgetAfter), Maker: personIn(ctx)}
 	if err := a.ChangeAccess(ctx,
 		&wire.AccessStep{Verb: wire.AccessStep_ENSURE, Party: wire.GroupNamed(group)},
 		&wire.AccessStep{Verb: wire.AccessStep_ADD_TOKEN, Group: wire.GroupNamed(group), Token: listed},

@@ -52,6 +52,9 @@ func (a *Admin) Recover(ctx context.Context, tell func(string)) error {
 			return err
 		}
 		tell("The control group goes on.")
+		if all, _, _, err := a.gatherDecisions(ctx, nil); err == nil { // Repeat reports any failure.
+			_ = a.repeatAccess(ctx, all, "", tell) // Before the shards serve anyone.
+		}
 		stopped = stopped[1:]
 	}
 	note := &wire.AuditNote{Action: "recover metadata, accepting loss, with " + strings.Join(remaining, ", "), GoingBack: len(stopped) > 0}

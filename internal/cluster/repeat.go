@@ -14,28 +14,9 @@ import (
 // Repeat makes again the decisions that the cluster has lost, and tells of each. It reads the copies in some directories,
 // in this administrator's, and beside the backups. The orders named in waived stay undone. It may itself be repeated.
 func (a *Admin) Repeat(ctx context.Context, homes, waived []string, tell func(string)) error {
-	var all []*wire.Decision
-	logged := map[int64]bool{}
-	if _, err := a.decisionLog(ctx).Each(nil, func(page *wire.Decisions) error {
-		for _, d := range page.All {
-			all, logged[d.TimeNs] = append(all, d), true
-		}
-		return nil
-	}); err != nil {
-		return err
-	}
-	keeping, err := a.Meta.Keeping(ctx, &wire.Keeping{})
+	all, logged, failures, err := a.gatherDecisions(ctx, homes)
 	if err != nil {
 		return err
-	}
-	for _, dir := range keeping.Directories {
-		kept, _ := a.copyIn(string(dir)).Read() // It may be another machine's.
-		all = append(all, kept...)
-	}
-	var failures error
-	for _, home := range append(homes, a.Dir) {
-		kept, err := a.copyIn(home).Read()
-		all, failures = append(all, kept...), errors.Join(failures, err)
 	}
 	orders, isLogged := decisions.Orders(all), func(d *wire.Decision) bool { return logged[d.TimeNs] }
 	for _, name := range waived {
@@ -43,13 +24,11 @@ func (a *Admin) Repeat(ctx context.Context, homes, waived []string, tell func(st
 			return err
 		}
 	}
-	if err := a.repeatRestrictions(ctx, decisions.Restrictions(all), tell); err != nil {
-		return err
-	}
-	if err := a.repeatSignIn(ctx, all); err != nil {
+	if err := a.repeatAccess(ctx, all, "", tell); err != nil {
 		return err
 	}
 	failures = errors.Join(failures, a.repeatWipes(ctx, all))
+	a.keepDecisions(ctx)
 	unsettled := map[uint64]bool{} // Folders in which an order has just failed, or a rewind been left out.
 	for i, o := range orders {
 		var err error
@@ -73,6 +52,32 @@ func (a *Admin) Repeat(ctx context.Context, homes, waived []string, tell func(st
 	return failures
 }
 
+// gatherDecisions also returns the times of those that the cluster has, and the failures of copies.
+func (a *Admin) gatherDecisions(ctx context.Context, homes []string) (all []*wire.Decision, logged map[int64]bool, failures, err error) {
+	logged = map[int64]bool{}
+	if _, err := a.decisionLog(ctx).Each(nil, func(page *wire.Decisions) error {
+		for _, d := range page.All {
+			all, logged[d.TimeNs] = append(all, d), true
+		}
+		return nil
+	}); err != nil {
+		return nil, nil, nil, err
+	}
+	keeping, err := a.Meta.Keeping(ctx, &wire.Keeping{})
+	if err != nil {
+		return nil, nil, nil, err
+	}
+	for _, dir := range keeping.Directories {
+		kept, _ := a.copyIn(string(dir)).Read() // It may be another machine's.
+		all = append(all, kept...)
+	}
+	for _, home := range append(homes, a.Dir) {
+		kept, err := a.copyIn(home).Read()
+		all, failures = append(all, kept...), errors.Join(failures, err)
+	}
+	return all, logged, failures, nil
+}
+
 // checkWaiver fails unless the cluster is still as it was before an order.
 func (a *Admin) checkWaiver(ctx context.Context, orders []*decisions.Order, name string, isLogged func(*wire.Decision) bool) error {
 	i := slices.IndexFunc(orders, func(o *decisions.Order) bool { return o.Name() == name })
@@ -87,11 +92,12 @@ func (a *Admin) checkWaiver(ctx context.Context, orders []*decisions.Order, name
 	return err
 }
 
-// repeatRestrictions sends the latest first, so that nothing which was lifted or taken back holds for a moment.
-func (a *Admin) repeatRestrictions(ctx context.Context, all []*wire.Restriction, tell func(string)) error {
+// repeatAccess sends the latest first, so that nothing which was lifted or taken back holds for a moment.
+// A rollback that this shows raises the alarm in the name of keeper, if there is one.
+func (a *Admin) repeatAccess(ctx context.Context, all []*wire.Decision, keeper string, tell func(string)) error {
 	count := 0
-	for _, part := range slices.Backward(slices.Collect(slices.Chunk(all, wire.MaxChangeItems))) {
-		lost, err := a.Meta.Restrict(ctx, part)
+	for _, part := range slices.Backward(slices.Collect(slices.Chunk(decisions.Restrictions(all), wire.MaxChangeItems))) {
+		lost, err := a.Meta.Restrict(ctx, part, keeper)
 		if err != nil {
 			return err
 		}
@@ -100,7 +106,7 @@ func (a *Admin) repeatRestrictions(ctx context.Context, all []*wire.Restriction,
 	if count > 0 {
 		tell(fmt.Sprintf("Repeated decisions on devices and members: %d. 'vouch admin audit' shows them.", count))
 	}
-	return nil
+	return a.repeatSignIn(ctx, all)
 }
 
 func (a *Admin) history(ctx context.Context, folder uint64) (decisions.History, error) {

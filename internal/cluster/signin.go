@@ -25,5 +25,17 @@ func (a *Admin) repeatSignIn(ctx context.Context, all []*wire.Decision) error {
 	if latest == nil {
 		return nil
 	}
-	return a.ChangeSignIn(ctx, &wire.SignInChange{Repeat: latest})
+	return a.Meta.ChangeSignIn(ctx, &wire.SignInChange{Repeat: latest})
+}
+
+type personKey struct{}
+
+// OnBehalfOf marks what an administrator does for a person who has signed in. The tokens that they are shown end with their role.
+func OnBehalfOf(ctx context.Context, user *wire.Party) context.Context {
+	return context.WithValue(ctx, personKey{}, user.Id)
+}
+
+func personIn(ctx context.Context) (user uint64) {
+	user, _ = ctx.Value(personKey{}).(uint64)
+	return user
 }

@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"sync/atomic"
 
+	"vouch/internal/cluster"
 	"vouch/internal/rpc"
 	"vouch/internal/signin"
 	"vouch/internal/wire"
@@ -58,6 +59,7 @@ func (d *door) guard(next http.Handler) http.Handler {
 		}
 		role, err := d.roleOf(r, s)
 		if role == wire.Visitor_ADMINISTRATOR && s.visitor != nil && !onlyLooks(r) {
+			r = r.WithContext(cluster.OnBehalfOf(r.Context(), s.visitor.User))
 			err = d.noteAuthor(r, s.visitor.User)
 		}
 		switch {

@@ -111,6 +111,20 @@ func (log Log) Each(page *wire.Decisions, visit func(*wire.Decisions) error) (la
 	}
 }
 
+// Outruns reports whether the log has lost the last decision that the copy took from it.
+func (c Copy) Outruns(log Log) bool {
+	names, _ := c.names() // What cannot be read shows nothing.
+	if len(names) == 0 {
+		return false
+	}
+	last, _ := c.page(names[len(names)-1])
+	if len(last.GetAll()) == 0 {
+		return false
+	}
+	page, err := log(&wire.DecisionsRequest{After: last.Last, AfterTimeNs: last.All[len(last.All)-1].TimeNs})
+	return err == nil && page.Last-uint64(len(page.All)) != last.Last
+}
+
 // Extend durably adds what follows the last page, and returns the number up to which the copy has the log.
 func (c Copy) Extend(log Log) (through uint64, _ error) { return c.extend(log, false) }
 

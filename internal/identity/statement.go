@@ -2,6 +2,8 @@ package identity
 
 import (
 	"crypto/ed25519"
+	"crypto/hmac"
+	"crypto/sha256"
 	"crypto/x509"
 	"encoding/hex"
 	"slices"
@@ -15,6 +17,13 @@ func statement(subject string, text []byte) []byte {
 // Attest signs a text on a subject.
 func (a *Authority) Attest(subject string, text []byte) (signature []byte) {
 	return ed25519.Sign(a.key, statement(subject, text))
+}
+
+// Secret returns a key on a subject that only this authority's holders can work out.
+func (a *Authority) Secret(subject string, text []byte) []byte {
+	mac := hmac.New(sha256.New, a.key.Seed())
+	mac.Write(statement(subject, text))
+	return mac.Sum(nil)
 }
 
 // Attester returns the number of the authority that signed a text, or zero. The key of one before a may have been stolen.

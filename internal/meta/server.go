@@ -116,6 +116,7 @@ func (s *Server) Run(ctx context.Context) error {
 	tasks.Go(func() error { return every(ctx, uploadsInterval, s.forgetOldUploads) })
 	tasks.Go(func() error { return every(ctx, endInterval, s.lapseAccess()) })
 	tasks.Go(func() error { return every(ctx, replicateInterval, s.replicate) })
+	tasks.Go(func() error { return every(ctx, replicateInterval, s.findSCIMMaker) })
 	tasks.Go(func() error { return every(ctx, shareMapInterval, s.shareMap) })
 	return tasks.Wait()
 }

@@ -633,6 +633,7 @@ type Device struct {
 	UserId        uint64                 `protobuf:"fixed64,161,opt,name=user_id,json=userId,proto3" json:"user_id,omitempty"`        // The control group fills this in.
 	FarmToken     string                 `protobuf:"bytes,162,opt,name=farm_token,json=farmToken,proto3" json:"farm_token,omitempty"` // The one that enrolled it. The control group fills this in.
 	FormerKey     []byte                 `protobuf:"bytes,163,opt,name=former_key,json=formerKey,proto3" json:"former_key,omitempty"` // Of a returning one that has yet to use its token. The control group fills this in.
+	Maker         uint64                 `protobuf:"fixed64,164,opt,name=maker,proto3" json:"maker,omitempty"`                        // As in FarmToken.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -728,6 +729,13 @@ func (x *Device) GetFormerKey() []byte {
 		return x.FormerKey
 	}
 	return nil
+}
+
+func (x *Device) GetMaker() uint64 {
+	if x != nil {
+		return x.Maker
+	}
+	return 0
 }
 
 type Membership struct {
@@ -3740,7 +3748,7 @@ const file_control_proto_rawDesc = "" +
 	"\n" +
 	"recoveries\x18[ \x03(\x04R\n" +
 	"recoveries\x12\x1a\n" +
-	"\buntil_ns\x18\xa0\x01 \x01(\x03R\auntilNs\"\xfc\x01\n" +
+	"\buntil_ns\x18\xa0\x01 \x01(\x03R\auntilNs\"\x93\x02\n" +
 	"\x06Device\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
 	"\n" +
@@ -3753,7 +3761,8 @@ const file_control_proto_rawDesc = "" +
 	"\n" +
 	"farm_token\x18\xa2\x01 \x01(\tR\tfarmToken\x12\x1e\n" +
 	"\n" +
-	"former_key\x18\xa3\x01 \x01(\fR\tformerKey\"\x8b\x01\n" +
+	"former_key\x18\xa3\x01 \x01(\fR\tformerKey\x12\x15\n" +
+	"\x05maker\x18\xa4\x01 \x01(\x06R\x05maker\"\x8b\x01\n" +
 	"\n" +
 	"Membership\x12\x16\n" +
 	"\x06folder\x18\x01 \x01(\tR\x06folder\x12\x16\n" +

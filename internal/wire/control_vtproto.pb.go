@@ -166,6 +166,7 @@ func (m *Device) CloneVT() *Device {
 	r.User = m.User
 	r.UserId = m.UserId
 	r.FarmToken = m.FarmToken
+	r.Maker = m.Maker
 	if rhs := m.PublicKey; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -1546,6 +1547,9 @@ func (this *Device) EqualVT(that *Device) bool {
 		return false
 	}
 	if string(this.FormerKey) != string(that.FormerKey) {
+		return false
+	}
+	if this.Maker != that.Maker {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3593,6 +3597,14 @@ func (m *Device) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Maker != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Maker))
+		i--
+		dAtA[i] = 0xa
+		i--
+		dAtA[i] = 0xa1
 	}
 	if len(m.FormerKey) > 0 {
 		i -= len(m.FormerKey)
@@ -6671,6 +6683,9 @@ func (m *Device) SizeVT() (n int) {
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.Maker != 0 {
+		n += 10
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -9111,6 +9126,16 @@ func (m *Device) UnmarshalVT(dAtA []byte) error {
 				m.FormerKey = []byte{}
 			}
 			iNdEx = postIndex
+		case 164:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Maker", wireType)
+			}
+			m.Maker = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Maker = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -17644,6 +17669,16 @@ func (m *Device) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.FormerKey = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
+		case 164:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Maker", wireType)
+			}
+			m.Maker = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Maker = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -350,10 +350,11 @@ func (x *Decisions) GetLast() uint64 {
 // Keeping says where the cluster's backups are, and what lies beside them.
 type Keeping struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Directories   [][]byte               `protobuf:"bytes,1,rep,name=directories,proto3" json:"directories,omitempty"`                  // Each as the machine that wrote there names it, the latest first.
-	Through       uint64                 `protobuf:"varint,2,opt,name=through,proto3" json:"through,omitempty"`                         // One of them has the decisions up to this number.
+	Directories   [][]byte               `protobuf:"bytes,1,rep,name=directories,proto3" json:"directories,omitempty"`                  // Each as the machine that wrote there names it, that of the newest backup first.
+	Through       uint64                 `protobuf:"varint,2,opt,name=through,proto3" json:"through,omitempty"`                         // That one has the decisions up to this number.
 	UnkeptNs      *int64                 `protobuf:"varint,3,opt,name=unkept_ns,json=unkeptNs,proto3,oneof" json:"unkept_ns,omitempty"` // The age of the next decision, if there is one. Not stored.
 	Cleared       bool                   `protobuf:"varint,4,opt,name=cleared,proto3" json:"cleared,omitempty"`                         // An administrator knows that they are out of reach, so nothing is overdue until one is written again.
+	BackupNs      int64                  `protobuf:"varint,5,opt,name=backup_ns,json=backupNs,proto3" json:"backup_ns,omitempty"`       // When the newest backup in the first directory began.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -416,6 +417,13 @@ func (x *Keeping) GetCleared() bool {
 	return false
 }
 
+func (x *Keeping) GetBackupNs() int64 {
+	if x != nil {
+		return x.BackupNs
+	}
+	return 0
+}
+
 var File_decisions_proto protoreflect.FileDescriptor
 
 const file_decisions_proto_rawDesc = "" +
@@ -448,12 +456,13 @@ const file_decisions_proto_rawDesc = "" +
 	"\rafter_time_ns\x18\x02 \x01(\x03R\vafterTimeNs\"B\n" +
 	"\tDecisions\x12!\n" +
 	"\x03all\x18\x01 \x03(\v2\x0f.vouch.DecisionR\x03all\x12\x12\n" +
-	"\x04last\x18\x02 \x01(\x04R\x04last\"\x8f\x01\n" +
+	"\x04last\x18\x02 \x01(\x04R\x04last\"\xac\x01\n" +
 	"\aKeeping\x12 \n" +
 	"\vdirectories\x18\x01 \x03(\fR\vdirectories\x12\x18\n" +
 	"\athrough\x18\x02 \x01(\x04R\athrough\x12 \n" +
 	"\tunkept_ns\x18\x03 \x01(\x03H\x00R\bunkeptNs\x88\x01\x01\x12\x18\n" +
-	"\acleared\x18\x04 \x01(\bR\aclearedB\f\n" +
+	"\acleared\x18\x04 \x01(\bR\acleared\x12\x1b\n" +
+	"\tbackup_ns\x18\x05 \x01(\x03R\bbackupNsB\f\n" +
 	"\n" +
 	"_unkept_nsB\x15Z\x13vouch/internal/wireb\x06proto3"
 

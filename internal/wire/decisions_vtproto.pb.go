@@ -140,6 +140,7 @@ func (m *Keeping) CloneVT() *Keeping {
 	r := new(Keeping)
 	r.Through = m.Through
 	r.Cleared = m.Cleared
+	r.BackupNs = m.BackupNs
 	if rhs := m.Directories; rhs != nil {
 		tmpContainer := make([][]byte, len(rhs))
 		for k, v := range rhs {
@@ -364,6 +365,9 @@ func (this *Keeping) EqualVT(that *Keeping) bool {
 		return false
 	}
 	if this.Cleared != that.Cleared {
+		return false
+	}
+	if this.BackupNs != that.BackupNs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -729,6 +733,11 @@ func (m *Keeping) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.BackupNs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BackupNs))
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.Cleared {
 		i--
 		if m.Cleared {
@@ -905,6 +914,9 @@ func (m *Keeping) SizeVT() (n int) {
 	}
 	if m.Cleared {
 		n += 2
+	}
+	if m.BackupNs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.BackupNs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1880,6 +1892,25 @@ func (m *Keeping) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Cleared = bool(v != 0)
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BackupNs", wireType)
+			}
+			m.BackupNs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.BackupNs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2872,6 +2903,25 @@ func (m *Keeping) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Cleared = bool(v != 0)
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BackupNs", wireType)
+			}
+			m.BackupNs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.BackupNs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

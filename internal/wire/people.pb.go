@@ -290,6 +290,7 @@ type FarmToken struct {
 	PublicKey     []byte                 `protobuf:"bytes,2,opt,name=public_key,json=publicKey,proto3" json:"public_key,omitempty"`
 	ValidNs       int64                  `protobuf:"varint,3,opt,name=valid_ns,json=validNs,proto3" json:"valid_ns,omitempty"`                     // From added_ns.
 	ForgetAfterNs int64                  `protobuf:"varint,4,opt,name=forget_after_ns,json=forgetAfterNs,proto3" json:"forget_after_ns,omitempty"` // A node that is away for so long is forgotten.
+	Maker         uint64                 `protobuf:"fixed64,12,opt,name=maker,proto3" json:"maker,omitempty"`                                      // The user who made it in the console. It works only while they may use that.
 	// The control group fills in the rest.
 	GroupId       uint64 `protobuf:"fixed64,5,opt,name=group_id,json=groupId,proto3" json:"group_id,omitempty"`
 	Group         string `protobuf:"bytes,6,opt,name=group,proto3" json:"group,omitempty"` // Not stored.
@@ -356,6 +357,13 @@ func (x *FarmToken) GetValidNs() int64 {
 func (x *FarmToken) GetForgetAfterNs() int64 {
 	if x != nil {
 		return x.ForgetAfterNs
+	}
+	return 0
+}
+
+func (x *FarmToken) GetMaker() uint64 {
+	if x != nil {
+		return x.Maker
 	}
 	return 0
 }
@@ -844,13 +852,14 @@ const file_people_proto_rawDesc = "" +
 	" \x01(\x03R\aaddedNs\"\x1b\n" +
 	"\x04Kind\x12\b\n" +
 	"\x04USER\x10\x00\x12\t\n" +
-	"\x05GROUP\x10\x01\"\xbd\x02\n" +
+	"\x05GROUP\x10\x01\"\xd3\x02\n" +
 	"\tFarmToken\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
 	"\n" +
 	"public_key\x18\x02 \x01(\fR\tpublicKey\x12\x19\n" +
 	"\bvalid_ns\x18\x03 \x01(\x03R\avalidNs\x12&\n" +
-	"\x0fforget_after_ns\x18\x04 \x01(\x03R\rforgetAfterNs\x12\x19\n" +
+	"\x0fforget_after_ns\x18\x04 \x01(\x03R\rforgetAfterNs\x12\x14\n" +
+	"\x05maker\x18\f \x01(\x06R\x05maker\x12\x19\n" +
 	"\bgroup_id\x18\x05 \x01(\x06R\agroupId\x12\x14\n" +
 	"\x05group\x18\x06 \x01(\tR\x05group\x12\x19\n" +
 	"\badded_by\x18\a \x01(\tR\aaddedBy\x12\x19\n" +

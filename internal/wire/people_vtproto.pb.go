@@ -59,6 +59,7 @@ func (m *FarmToken) CloneVT() *FarmToken {
 	r.Name = m.Name
 	r.ValidNs = m.ValidNs
 	r.ForgetAfterNs = m.ForgetAfterNs
+	r.Maker = m.Maker
 	r.GroupId = m.GroupId
 	r.Group = m.Group
 	r.AddedBy = m.AddedBy
@@ -343,6 +344,9 @@ func (this *FarmToken) EqualVT(that *FarmToken) bool {
 		return false
 	}
 	if this.NodesRevoked != that.NodesRevoked {
+		return false
+	}
+	if this.Maker != that.Maker {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -729,6 +733,12 @@ func (m *FarmToken) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Maker != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Maker))
+		i--
+		dAtA[i] = 0x61
 	}
 	if m.NodesRevoked {
 		i--
@@ -1303,6 +1313,9 @@ func (m *FarmToken) SizeVT() (n int) {
 	}
 	if m.NodesRevoked {
 		n += 2
+	}
+	if m.Maker != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2039,6 +2052,16 @@ func (m *FarmToken) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.NodesRevoked = bool(v != 0)
+		case 12:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Maker", wireType)
+			}
+			m.Maker = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Maker = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3649,6 +3672,16 @@ func (m *FarmToken) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.NodesRevoked = bool(v != 0)
+		case 12:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Maker", wireType)
+			}
+			m.Maker = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Maker = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -76,9 +76,11 @@ func (Visitor_Role) EnumDescriptor() ([]byte, []int) {
 type SignIn struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Provider      *Provider              `protobuf:"bytes,1,opt,name=provider,proto3" json:"provider,omitempty"`
-	SealKey       []byte                 `protobuf:"bytes,2,opt,name=seal_key,json=sealKey,proto3" json:"seal_key,omitempty"`                  // For what they pass through a browser.
+	SealKey       []byte                 `protobuf:"bytes,2,opt,name=seal_key,json=sealKey,proto3" json:"seal_key,omitempty"`                  // For what they pass through a browser. As stored and logged, it is only one of the things that the key is derived from.
 	ScimTokenSum  []byte                 `protobuf:"bytes,3,opt,name=scim_token_sum,json=scimTokenSum,proto3" json:"scim_token_sum,omitempty"` // SHA-256. Without it there is no SCIM.
-	DecidedNs     int64                  `protobuf:"varint,4,opt,name=decided_ns,json=decidedNs,proto3" json:"decided_ns,omitempty"`           // The control group fills this in.
+	DecidedNs     int64                  `protobuf:"varint,4,opt,name=decided_ns,json=decidedNs,proto3" json:"decided_ns,omitempty"`           // The control group fills in this and the rest.
+	ScimBy        string                 `protobuf:"bytes,5,opt,name=scim_by,json=scimBy,proto3" json:"scim_by,omitempty"`                     // The administrator who made the token.
+	ScimNs        int64                  `protobuf:"varint,6,opt,name=scim_ns,json=scimNs,proto3" json:"scim_ns,omitempty"`                    // When. Zero until an older token has been looked up in the audit log.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -137,6 +139,20 @@ func (x *SignIn) GetScimTokenSum() []byte {
 func (x *SignIn) GetDecidedNs() int64 {
 	if x != nil {
 		return x.DecidedNs
+	}
+	return 0
+}
+
+func (x *SignIn) GetScimBy() string {
+	if x != nil {
+		return x.ScimBy
+	}
+	return ""
+}
+
+func (x *SignIn) GetScimNs() int64 {
+	if x != nil {
+		return x.ScimNs
 	}
 	return 0
 }
@@ -311,7 +327,8 @@ type SignInChange struct {
 	SetProvider   *SignIn                `protobuf:"bytes,2,opt,name=set_provider,json=setProvider,proto3" json:"set_provider,omitempty"` // With its key. An empty one ends sign-in.
 	SetScim       *SignIn                `protobuf:"bytes,3,opt,name=set_scim,json=setScim,proto3" json:"set_scim,omitempty"`
 	Entrance      *Entrance              `protobuf:"bytes,4,opt,name=entrance,proto3" json:"entrance,omitempty"`
-	Repeat        *SignIn                `protobuf:"bytes,5,opt,name=repeat,proto3" json:"repeat,omitempty"` // From the log of decisions. It is taken if it is the later.
+	Repeat        *SignIn                `protobuf:"bytes,5,opt,name=repeat,proto3" json:"repeat,omitempty"`                        // From the log of decisions. It is taken if it is the later.
+	ScimMaker     *SignIn                `protobuf:"bytes,6,opt,name=scim_maker,json=scimMaker,proto3" json:"scim_maker,omitempty"` // What the audit log says of the token of the settings that were decided then.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -377,6 +394,13 @@ func (x *SignInChange) GetEntrance() *Entrance {
 func (x *SignInChange) GetRepeat() *SignIn {
 	if x != nil {
 		return x.Repeat
+	}
+	return nil
+}
+
+func (x *SignInChange) GetScimMaker() *SignIn {
+	if x != nil {
+		return x.ScimMaker
 	}
 	return nil
 }
@@ -644,13 +668,15 @@ var File_signin_proto protoreflect.FileDescriptor
 
 const file_signin_proto_rawDesc = "" +
 	"\n" +
-	"\fsignin.proto\x12\x05vouch\x1a\fpeople.proto\"\x95\x01\n" +
+	"\fsignin.proto\x12\x05vouch\x1a\fpeople.proto\"\xc7\x01\n" +
 	"\x06SignIn\x12+\n" +
 	"\bprovider\x18\x01 \x01(\v2\x0f.vouch.ProviderR\bprovider\x12\x19\n" +
 	"\bseal_key\x18\x02 \x01(\fR\asealKey\x12$\n" +
 	"\x0escim_token_sum\x18\x03 \x01(\fR\fscimTokenSum\x12\x1d\n" +
 	"\n" +
-	"decided_ns\x18\x04 \x01(\x03R\tdecidedNs\"\xe1\x01\n" +
+	"decided_ns\x18\x04 \x01(\x03R\tdecidedNs\x12\x17\n" +
+	"\ascim_by\x18\x05 \x01(\tR\x06scimBy\x12\x17\n" +
+	"\ascim_ns\x18\x06 \x01(\x03R\x06scimNs\"\xe1\x01\n" +
 	"\bProvider\x12\x16\n" +
 	"\x06issuer\x18\x01 \x01(\tR\x06issuer\x12\x1b\n" +
 	"\tclient_id\x18\x02 \x01(\tR\bclientId\x12#\n" +
@@ -664,13 +690,15 @@ const file_signin_proto_rawDesc = "" +
 	"\x06issuer\x18\x01 \x01(\tR\x06issuer\x12\x1b\n" +
 	"\tclient_id\x18\x02 \x01(\tR\bclientId\x12\x18\n" +
 	"\asubject\x18\x03 \x01(\tR\asubject\x12\x19\n" +
-	"\bsince_ns\x18\x04 \x01(\x03R\asinceNs\"\xce\x01\n" +
+	"\bsince_ns\x18\x04 \x01(\x03R\asinceNs\"\xfc\x01\n" +
 	"\fSignInChange\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x120\n" +
 	"\fset_provider\x18\x02 \x01(\v2\r.vouch.SignInR\vsetProvider\x12(\n" +
 	"\bset_scim\x18\x03 \x01(\v2\r.vouch.SignInR\asetScim\x12+\n" +
 	"\bentrance\x18\x04 \x01(\v2\x0f.vouch.EntranceR\bentrance\x12%\n" +
-	"\x06repeat\x18\x05 \x01(\v2\r.vouch.SignInR\x06repeat\"\xa3\x01\n" +
+	"\x06repeat\x18\x05 \x01(\v2\r.vouch.SignInR\x06repeat\x12,\n" +
+	"\n" +
+	"scim_maker\x18\x06 \x01(\v2\r.vouch.SignInR\tscimMaker\"\xa3\x01\n" +
 	"\bEntrance\x12\x14\n" +
 	"\x05proof\x18\x01 \x01(\tR\x05proof\x12\x1b\n" +
 	"\texpiry_ns\x18\x02 \x01(\x03R\bexpiryNs\x12 \n" +
@@ -729,18 +757,19 @@ var file_signin_proto_depIdxs = []int32{
 	1,  // 2: vouch.SignInChange.set_scim:type_name -> vouch.SignIn
 	5,  // 3: vouch.SignInChange.entrance:type_name -> vouch.Entrance
 	1,  // 4: vouch.SignInChange.repeat:type_name -> vouch.SignIn
-	9,  // 5: vouch.Entrance.user:type_name -> vouch.Party
-	3,  // 6: vouch.Entrance.account:type_name -> vouch.Account
-	9,  // 7: vouch.Visitor.user:type_name -> vouch.Party
-	3,  // 8: vouch.Visitor.account:type_name -> vouch.Account
-	0,  // 9: vouch.Visitor.role:type_name -> vouch.Visitor.Role
-	10, // 10: vouch.RosterRequest.kind:type_name -> vouch.Party.Kind
-	9,  // 11: vouch.Roster.parties:type_name -> vouch.Party
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	1,  // 5: vouch.SignInChange.scim_maker:type_name -> vouch.SignIn
+	9,  // 6: vouch.Entrance.user:type_name -> vouch.Party
+	3,  // 7: vouch.Entrance.account:type_name -> vouch.Account
+	9,  // 8: vouch.Visitor.user:type_name -> vouch.Party
+	3,  // 9: vouch.Visitor.account:type_name -> vouch.Account
+	0,  // 10: vouch.Visitor.role:type_name -> vouch.Visitor.Role
+	10, // 11: vouch.RosterRequest.kind:type_name -> vouch.Party.Kind
+	9,  // 12: vouch.Roster.parties:type_name -> vouch.Party
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_signin_proto_init() }

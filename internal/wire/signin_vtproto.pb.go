@@ -28,6 +28,8 @@ func (m *SignIn) CloneVT() *SignIn {
 	r := new(SignIn)
 	r.Provider = m.Provider.CloneVT()
 	r.DecidedNs = m.DecidedNs
+	r.ScimBy = m.ScimBy
+	r.ScimNs = m.ScimNs
 	if rhs := m.SealKey; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -101,6 +103,7 @@ func (m *SignInChange) CloneVT() *SignInChange {
 	r.SetScim = m.SetScim.CloneVT()
 	r.Entrance = m.Entrance.CloneVT()
 	r.Repeat = m.Repeat.CloneVT()
+	r.ScimMaker = m.ScimMaker.CloneVT()
 	if rhs := m.Id; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -219,6 +222,12 @@ func (this *SignIn) EqualVT(that *SignIn) bool {
 	if this.DecidedNs != that.DecidedNs {
 		return false
 	}
+	if this.ScimBy != that.ScimBy {
+		return false
+	}
+	if this.ScimNs != that.ScimNs {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -313,6 +322,9 @@ func (this *SignInChange) EqualVT(that *SignInChange) bool {
 		return false
 	}
 	if !this.Repeat.EqualVT(that.Repeat) {
+		return false
+	}
+	if !this.ScimMaker.EqualVT(that.ScimMaker) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -474,6 +486,18 @@ func (m *SignIn) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ScimNs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ScimNs))
+		i--
+		dAtA[i] = 0x30
+	}
+	if len(m.ScimBy) > 0 {
+		i -= len(m.ScimBy)
+		copy(dAtA[i:], m.ScimBy)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.ScimBy)))
+		i--
+		dAtA[i] = 0x2a
 	}
 	if m.DecidedNs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DecidedNs))
@@ -678,6 +702,16 @@ func (m *SignInChange) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ScimMaker != nil {
+		size, err := m.ScimMaker.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x32
 	}
 	if m.Repeat != nil {
 		size, err := m.Repeat.MarshalToSizedBufferVT(dAtA[:i])
@@ -985,6 +1019,13 @@ func (m *SignIn) SizeVT() (n int) {
 	if m.DecidedNs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.DecidedNs))
 	}
+	l = len(m.ScimBy)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.ScimNs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ScimNs))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1073,6 +1114,10 @@ func (m *SignInChange) SizeVT() (n int) {
 	}
 	if m.Repeat != nil {
 		l = m.Repeat.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.ScimMaker != nil {
+		l = m.ScimMaker.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
@@ -1319,6 +1364,57 @@ func (m *SignIn) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.DecidedNs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 5:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ScimBy", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ScimBy = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ScimNs", wireType)
+			}
+			m.ScimNs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ScimNs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -1934,6 +2030,42 @@ func (m *SignInChange) UnmarshalVT(dAtA []byte) error {
 				m.Repeat = &SignIn{}
 			}
 			if err := m.Repeat.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 6:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ScimMaker", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.ScimMaker == nil {
+				m.ScimMaker = &SignIn{}
+			}
+			if err := m.ScimMaker.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -2697,6 +2829,61 @@ func (m *SignIn) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 5:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ScimBy", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			var stringValue string
+			if intStringLen > 0 {
+				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
+			}
+			m.ScimBy = stringValue
+			iNdEx = postIndex
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ScimNs", wireType)
+			}
+			m.ScimNs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ScimNs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3333,6 +3520,42 @@ func (m *SignInChange) UnmarshalVTUnsafe(dAtA []byte) error {
 				m.Repeat = &SignIn{}
 			}
 			if err := m.Repeat.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 6:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ScimMaker", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.ScimMaker == nil {
+				m.ScimMaker = &SignIn{}
+			}
+			if err := m.ScimMaker.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex

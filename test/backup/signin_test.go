@@ -1,14 +1,18 @@
 package backup_test
 
 import (
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"vouch/internal/cluster"
 	"vouch/internal/signin/scim"
 	"vouch/internal/testbed"
+	"vouch/internal/wire"
 )
 
 func TestARestoreBringsBackNoSCIMTokenThatWasReplaced(t *testing.T) {
@@ -25,4 +29,60 @@ func TestARestoreBringsBackNoSCIMTokenThatWasReplaced(t *testing.T) {
 	settings, err := admin.Meta.SignIn(t.Context())
 	require.NoError(t, err)
 	require.Equal(t, scim.TokenSum(token), settings.ScimTokenSum)
+}
+
+func TestNothingThatARemovedAdministratorHeldWorksBeforeOrAfterARestore(t *testing.T) {
+	t.Parallel()
+	bed, archive, eve := testbed.Start(t, 0), t.TempDir(), filepath.Join(t.TempDir(), "eve")
+	open := func() *cluster.Admin {
+		admin, err := cluster.OpenAdmin(bed.Admin)
+		require.NoError(t, err)
+		t.Cleanup(func() { admin.Close() })
+		return admin
+	}
+	logged := &wire.SignIn{Provider: &wire.Provider{Issuer: "http://127.0.0.1:1", ClientId: "vouch"}, SealKey: make([]byte, 32)}
+	spread := [][]byte{logged.SealKey}
+	requireNewKey := func() *wire.SignIn {
+		settings, err := open().Meta.SignIn(t.Context())
+		require.NoError(t, err)
+		require.NotContains(t, spread, settings.SealKey)
+		spread = append(spread, settings.SealKey)
+		return settings
+	}
+	require.NoError(t, open().ChangeSignIn(t.Context(), &wire.SignInChange{SetProvider: logged}))
+	bed.RunAdmin("add-admin", "eve", eve).OK()
+	bed.RunAdmin("group", "add", "farm").OK()
+	testbed.Run(t, "admin", "--admin", eve, "token", "add", "--group", "farm", "--valid", "90d").OK()
+	testbed.Run(t, "admin", "--admin", eve, "signin", "scim").OK()
+	requireNewKey()
+	take(bed, archive)
+	require.Contains(t, bed.RunAdmin("remove-admin", "eve").Stderr, "signin scim")
+	requireNewKey()
+
+	beginRestore(t, bed, archive)
+	bed.RunAdmin("restore", "load", archive).OK()
+	require.False(t, requireNewKey().HasSCIMToken())
+	require.Contains(t, bed.RunAdmin("token", "list").OK(), "revoked")
+}
+
+func TestStatusHandsBackWhatARollbackForgotThoughNoDeviceConnects(t *testing.T) {
+	t.Parallel()
+	bed := testbed.Start(t, 1)
+	bed.Shutdown("dev1")
+	rollBack := snapshotServers(t, bed, true)
+	bed.RunAdmin("member", "remove", "shared", "dev1").OK()
+	rollBack()
+	require.Eventually(t, func() bool {
+		return strings.Contains(bed.RunAdmin("cluster", "status").Stderr, "rolled back")
+	}, testbed.Patience, 100*time.Millisecond)
+	require.NotContains(t, bed.RunAdmin("member", "list", "shared").OK(), "dev1")
+}
+
+func TestDecisionsCountAsKeptOnlyBesideTheNewestBackup(t *testing.T) {
+	t.Parallel()
+	bed, trial, archive := testbed.Start(t, 1), t.TempDir(), filepath.Join(t.TempDir(), "backups")
+	take(bed, trial)
+	take(bed, archive)
+	require.NoError(t, os.Rename(archive, archive+".elsewhere"))
+	require.Contains(t, bed.RunAdmin("device", "revoke", "dev1").Stderr, "not yet beside the backups")
 }

@@ -150,6 +150,13 @@ func removeAdminCommand() *cobra.Command {
 		if !m.Trust.Closed {
 			cmd.PrintErrln("That does not yet keep them out. " + openListNote)
 		}
+		settings, _ := admin.Meta.SignIn(ctx) // Servers that lack the call have no sign-in.
+		if string(settings.GetScimTokenSum()) == wire.EndedSCIMToken {
+			cmd.PrintErrln("The SCIM token has ended with its maker, so leavers are not reported. Give the provider a new one: vouch admin signin scim")
+		}
+		if settings.GetProvider().GetClientSecret() != "" {
+			cmd.PrintErrln("They may have the client's secret, which lets nobody in here. To end it, replace it at the provider, and then: vouch admin signin set")
+		}
 		return nil
 	})
 }

@@ -18,6 +18,7 @@ func statusCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "status", Short: "Show how the servers and devices are; exit 1 if anything is wrong", Args: cobra.NoArgs}
 	asJSON := cliutil.JSONFlag(cmd)
 	return connected(cmd, func(ctx context.Context, admin *cluster.Admin, _ []string) (err error) {
+		admin.HandBack(ctx)
 		report := health.Judge(admin.Survey.Facts(ctx, 0))
 		if *asJSON {
 			err = cliutil.PrintJSON(cmd.OutOrStdout(), struct {

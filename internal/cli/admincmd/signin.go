@@ -125,7 +125,7 @@ func showSignInCommand() *cobra.Command {
 			return err
 		}
 		p := cmp.Or(settings.Provider, &wire.Provider{})
-		shown := map[string]any{"issuer": p.Issuer, "client_id": p.ClientId, "user_claim": p.UserClaim, "scim": len(settings.ScimTokenSum) > 0}
+		shown := map[string]any{"issuer": p.Issuer, "client_id": p.ClientId, "user_claim": p.UserClaim, "scim": settings.HasSCIMToken()}
 		for key, id := range map[string]uint64{"administrators": p.Administrators, "viewers": p.Viewers} {
 			found, err := admin.Meta.Party(ctx, &wire.Party{Kind: wire.Party_GROUP, Id: id})
 			if err != nil && rpc.CodeOf(err) != rpc.NotFound {

@@ -264,5 +264,7 @@ func (e *edit) replaceDevice(old, device *wire.Device) {
 		e.later(func() {
 			e.decide(&wire.Restriction{Device: old.Name, Kind: wire.Restriction_REVOCATION, Key: old.PublicKey}, true)
 		})
+	} else if old.Invited() && !bytes.Equal(old.TokenKey, device.TokenKey) {
+		e.later(func() { e.logEndOfToken(old) })
 	}
 }

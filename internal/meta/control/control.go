@@ -127,6 +127,7 @@ func Apply(tx kv.Tx, command *wire.ControlCommand) (_ *Result, err error) {
 		return nil, fmt.Errorf("a control command has format %d, and this build reads formats 1 to %d", command.Format, formats.Control)
 	}
 	m := &machine{Result: &Result{}, tx: tx, command: command, state: loadState(tx)}
+	restored := m.state.Restored
 	switch m.Refusal = m.checkCaller(); {
 	case m.Refusal != nil:
 	case command.Trust != nil:
@@ -176,6 +177,9 @@ func Apply(tx kv.Tx, command *wire.ControlCommand) (_ *Result, err error) {
 	}
 	if m.Refusal != nil {
 		return &Result{Refusal: m.Refusal}, nil
+	}
+	if m.state.Restored != restored && (command.Recovery != nil || command.Reimpose != nil) {
+		m.endLostTokens()
 	}
 	m.state.Format = max(m.state.Format, command.Format)
 	kv.Save(tx, kv.Table(stateTag), m.state)

@@ -63,11 +63,21 @@ func loadKeeping(r kv.Reader) *wire.Keeping {
 func (m *machine) keep(told *wire.Keeping) {
 	stored := loadKeeping(m.tx)
 	stored.Cleared = told.Cleared
+	newest := true // A restore takes the newest backup, and the decisions beside that.
 	for _, dir := range told.Directories {
+		if m.command.Format >= formats.NewestBackup && told.BackupNs != 0 {
+			if newest = told.BackupNs >= stored.BackupNs || bytes.Equal(dir, stored.Directories[0]); newest {
+				stored.BackupNs = told.BackupNs
+			}
+		}
 		others := slices.DeleteFunc(stored.Directories, func(other []byte) bool { return bytes.Equal(other, dir) })
-		stored.Directories = slices.Insert(others[:min(len(others), backupDirectories-1)], 0, dir)
+		if others = others[:min(len(others), backupDirectories-1)]; newest {
+			stored.Directories = slices.Insert(others, 0, dir)
+		} else {
+			stored.Directories = slices.Insert(others, 1, dir)
+		}
 	}
-	if told.Through <= lastLogged(m.tx) { // Any other is of a history that was lost.
+	if newest && told.Through <= lastLogged(m.tx) { // Any other is of a history that was lost.
 		stored.Through = max(stored.Through, told.Through)
 	}
 	kv.Save(m.tx, kv.Table(keepingTag), stored)

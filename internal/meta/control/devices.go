@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"vouch/internal/access"
+	"vouch/internal/meta/formats"
 	"vouch/internal/meta/kv"
 	"vouch/internal/rpc"
 	"vouch/internal/wire"
@@ -50,6 +51,8 @@ func (m *machine) certify(request *wire.CertificateRequest) error {
 		return rpc.Errorf(rpc.Denied, "that is not the current token or key of %s", device.Name)
 	case enrolled(device):
 		return rpc.Errorf(rpc.Denied, "the token for %s has already been used", device.Name)
+	case m.command.Format >= formats.Leavers && hasLostConsole(m.tx, device.Maker):
+		return rpc.Errorf(rpc.Denied, "the token for %s was made by someone who is no longer an administrator", device.Name)
 	}
 	device.PublicKey = request.PublicKey
 	m.state.Totals.Enrolled++

@@ -9,6 +9,7 @@ import (
 
 	"vouch/internal/access"
 	"vouch/internal/identity"
+	"vouch/internal/meta/formats"
 	"vouch/internal/meta/kv"
 	"vouch/internal/rpc"
 	"vouch/internal/wire"
@@ -35,6 +36,7 @@ func FarmTokens(r kv.Reader, request *wire.ListRequest) (_ *wire.FarmTokenList, 
 	tokens, next := list(r, request, named(farmTokenTag, request.Prefix), ascending, kv.Decode[wire.FarmToken])
 	for _, token := range tokens {
 		token.Group = loadParty(r, granteeOf(wire.Party_GROUP, token.GroupId)).GetName()
+		token.Revoked = token.Revoked || hasLostConsole(r, token.Maker)
 	}
 	return &wire.FarmTokenList{Tokens: tokens, NextPage: next}, nil
 }
@@ -51,10 +53,14 @@ func (e *edit) addToken(added *wire.FarmToken, ref *wire.Party) (string, error) 
 	case loadToken(e.tx, added.Name) != nil:
 		return "", rpc.Errorf(rpc.Exists, "the token %s already exists", added.Name)
 	}
-	e.saveToken(&wire.FarmToken{
+	token := &wire.FarmToken{
 		Name: added.Name, PublicKey: added.PublicKey, ValidNs: added.ValidNs, ForgetAfterNs: added.ForgetAfterNs,
 		GroupId: group.Id, AddedBy: e.command.Actor, AddedNs: e.command.TimeNs,
-	})
+	}
+	if e.command.Format >= formats.Leavers {
+		token.Maker = added.Maker
+	}
+	e.saveToken(token)
 	return fmt.Sprintf("add token %s for %s", added.Name, spell(group)), nil
 }
 
@@ -113,7 +119,7 @@ func (m *machine) enrolNode(token *wire.FarmToken, request *wire.CertificateRequ
 	name := access.NodeName(token.Name, request)
 	old := loadDevice(m.tx, name)
 	switch m.Enrolled = name; {
-	case token.Revoked:
+	case token.Revoked, hasLostConsole(m.tx, token.Maker):
 		return rpc.Errorf(rpc.Denied, "the token %s is revoked", token.Name)
 	case m.command.TimeNs-token.AddedNs > token.ValidNs:
 		return rpc.Errorf(rpc.Denied, "the token %s has expired", token.Name)
@@ -121,7 +127,8 @@ func (m *machine) enrolNode(token *wire.FarmToken, request *wire.CertificateRequ
 		return rpc.Errorf(rpc.Invalid, "a node needs a usable name, and a public key of %d bytes", ed25519.PublicKeySize)
 	case request.Former != "" && request.Former != name:
 		return rpc.Errorf(rpc.Denied, "this is the device %s, which the token %s did not enrol: choose another --state", request.Former, token.Name)
-	case old.GetRevoked():
+	case old.GetRevoked(), old == nil && m.command.Format >= formats.Leavers &&
+		lastDecision(m.tx, &wire.Restriction{Device: name, Kind: wire.Restriction_REVOCATION, Key: request.PublicKey}) != nil:
 		return rpc.Errorf(rpc.Denied, "the device %s is revoked", name)
 	case old != nil && bytes.Equal(old.PublicKey, request.PublicKey):
 		return nil // Its reply was lost, or it enrols at each start.

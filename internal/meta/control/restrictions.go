@@ -214,10 +214,15 @@ func isForgotten(r kv.Reader, one *wire.Restriction) bool {
 		return false
 	} else if one.Kind == wire.Restriction_REVOCATION {
 		device := loadDevice(r, one.Device)
-		return enrolled(device) && bytes.Equal(one.Key, device.PublicKey)
+		mayEnrol := device == nil && access.IsNode(one.Device) || device.Invited()
+		return revokes(one, device) || mayEnrol && loadState(r).Format >= formats.Leavers
 	}
 	_, known := allowance(r, one)
 	return known
+}
+
+func revokes(one *wire.Restriction, device *wire.Device) bool {
+	return enrolled(device) && bytes.Equal(one.Key, device.PublicKey)
 }
 
 // Forgotten returns those of the restrictions that the group has lost.
@@ -238,7 +243,13 @@ func (m *machine) reimpose(list *wire.Restrictions) {
 		lost, source = hearsay(m.tx, lost, list.Keeper), "as device "+list.Keeper+" says, with a replaced authority's signature,"
 	} else if i := slices.IndexFunc(lost, func(one *wire.Restriction) bool { return one.Restored >= m.state.Restored }); i >= 0 {
 		m.goBack() // Or what is decided from now on would use the lost decisions' versions again.
-		m.raiseRollback(&wire.Rollback{Device: list.Keeper, LostNs: lost[i].TimeNs})
+		told := &wire.Rollback{Device: list.Keeper, LostNs: lost[i].TimeNs}
+		if admin, is := strings.CutSuffix(list.Keeper, wire.AdministratorSuffix); is && m.command.Format >= formats.Leavers {
+			told.Device, told.ByServer, told.TimeNs = admin, true, m.command.TimeNs
+			kv.Save(m.tx, kv.Table(rollbackTag), told)
+		} else {
+			m.raiseRollback(told)
+		}
 	}
 	// None can be refused: what it is about exists, or it is passed over.
 	_ = each(e, lost, func(one *wire.Restriction) (string, error) {
@@ -255,6 +266,10 @@ func (m *machine) reimpose(list *wire.Restrictions) {
 // follow stages a decision that was handed back. One that changes nothing is kept too, against an older one that comes later.
 func (e *edit) follow(one *wire.Restriction) (action string, _ error) {
 	if one.Kind == wire.Restriction_REVOCATION {
+		if e.command.Format >= formats.Leavers && !revokes(one, loadDevice(e.tx, one.Device)) {
+			e.keepDecision(one)
+			return "refuse a key or a token of device " + one.Device, nil
+		}
 		return e.revoke(one.Device)
 	}
 	had, known := allowance(e.tx, one)

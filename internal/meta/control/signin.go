@@ -21,24 +21,32 @@ func loadSignIn(r kv.Reader) *wire.SignIn {
 	return cmp.Or(kv.Load[wire.SignIn](r, kv.Table(signInTag)), &wire.SignIn{})
 }
 
-// SignIn returns the settings, secrets included.
+// SignIn returns the settings, secrets included. What the sealing key is derived from changes whenever an administrator loses the cluster.
 func SignIn(r kv.Reader, _ *wire.Empty) (_ *wire.SignIn, err error) {
 	defer kv.Catch(&err)
-	return loadSignIn(r), nil
+	settings, clusterMap := loadSignIn(r), loadMap(r)
+	if settings.Provider != nil {
+		settings.SealKey = fmt.Append(bytes.Clone(settings.SealKey), clusterMap.GetRestore().GetNumber(), len(clusterMap.GetTrust().GetAdmins())-len(clusterMap.GetTrust().Serving()))
+	}
+	return settings, nil
 }
 
 func (m *machine) changeSignIn(change *wire.SignInChange) error {
-	if len(change.Id) != wire.IDSize {
+	switch {
+	case len(change.Id) != wire.IDSize:
 		return rpc.Errorf(rpc.Invalid, "a change needs an id of %d bytes", wire.IDSize)
-	} else if change.Entrance != nil {
+	case change.Entrance != nil:
 		return m.enter(change.Id, change.Entrance)
+	case change.ScimMaker != nil && m.command.Format >= formats.Leavers:
+		m.noteSCIMMaker(change.ScimMaker)
+		return nil
 	}
 	done, settings, action := kv.Table(replyTag).Raw(change.Id), loadSignIn(m.tx), "end SCIM"
 	switch set := change.SetProvider; {
 	case kv.Get(m.tx, done) != nil, change.Repeat != nil && change.Repeat.DecidedNs <= settings.DecidedNs:
 		return nil
 	case change.Repeat != nil:
-		settings, action = change.Repeat, "repeat the latest settings of sign-in"
+		settings, action = change.Repeat, repeatedSignIn
 	case set.GetProvider() != nil:
 		settings.Provider, settings.SealKey = set.Provider, set.SealKey
 		action = fmt.Sprintf("sign people in at %q as the client %q, with the console for %q and its viewing for %q", set.Provider.Issuer, set.Provider.ClientId,
@@ -49,7 +57,10 @@ func (m *machine) changeSignIn(change *wire.SignInChange) error {
 		return rpc.Errorf(rpc.Invalid, "unknown change of sign-in")
 	default:
 		if settings.ScimTokenSum = change.SetScim.ScimTokenSum; len(settings.ScimTokenSum) > 0 {
-			action = "replace the SCIM token"
+			action = replacedSCIMToken
+		}
+		if m.command.Format >= formats.Leavers {
+			settings.ScimBy, settings.ScimNs = m.command.Actor, m.command.TimeNs
 		}
 	}
 	m.tx.Set(done, []byte{byte(m.command.Format)})

@@ -47,15 +47,19 @@ func (m *machine) changeTrust(change *wire.TrustChange) error {
 	if len(e.trust.Admins) > maxAdmins && change.RemoveAdmins == nil && change.Rotate == nil && change.Retire == 0 {
 		return rpc.Errorf(rpc.Invalid, "the cluster has had its limit of %d administrators", maxAdmins)
 	}
-	cancelled := e.cancelTokens()
+	var cancelled []string
+	if len(e.inviters) > 0 {
+		cancelled = m.cancelTokens(func(device *wire.Device) bool { return slices.Contains(e.inviters, device.AddedBy) })
+	}
+	if len(cancelled) > 0 {
+		e.say("cancel the unused tokens of %s", sample(cancelled))
+	}
 	e.clusterMap.Version++
 	m.Map = e.clusterMap
 	kv.Save(m.tx, kv.Table(mapTag), m.Map)
 	m.record(e.actor(), e.actions, cancelled)
-	if revoking := m.newEdit(); len(e.inviters) > 0 {
-		if revoking.revokeTokens(func(token *wire.FarmToken) bool { return slices.Contains(e.inviters, token.AddedBy) }); len(revoking.actions) > 0 {
-			revoking.finishAs(e.actor())
-		}
+	if len(e.inviters) > 0 {
+		m.endTokensOf(e.actor(), func(maker string, _ int64) bool { return maker == "" || slices.Contains(e.inviters, maker) })
 	}
 	return nil
 }
@@ -154,7 +158,7 @@ func (e *trustEdit) removeAdmins(removal *wire.AdminRemoval) error {
 		case slices.ContainsFunc(e.trust.Serving(), named):
 		case slices.ContainsFunc(e.trust.Admins, named):
 			continue
-		case e.trust.Closed:
+		case e.trust.Closed && (e.command.Format < formats.Leavers || !hasTokens(e.tx, name)):
 			return rpc.Errorf(rpc.NotFound, "there is no administrator %q", name)
 		default:
 			e.trust.Admins = append(e.trust.Admins, &wire.Administrator{Name: name})
@@ -205,30 +209,8 @@ func (e *trustEdit) remove(leaves func(*wire.Administrator) bool) {
 		if e.inviters = append(e.inviters, admin.Name); admin.AddedBy == "" {
 			e.inviters = append(e.inviters, "") // They may have made those from before makers were recorded.
 		}
-		e.say("remove administrator %s", admin.Name)
+		e.say("%s", removedAdmin+admin.Name)
 	}
-}
-
-// cancelTokens leaves each device its name and folders, for a new token.
-func (e *trustEdit) cancelTokens() (names []string) {
-	if len(e.inviters) == 0 {
-		return nil
-	}
-	var invited []*wire.Device
-	kv.Scan(e.tx, kv.Table(deviceTag), kv.Table(deviceTag).End(), func(key, value []byte) bool {
-		if device := kv.Decode[wire.Device](key, value); device.Invited() && slices.Contains(e.inviters, device.AddedBy) {
-			invited = append(invited, device.CloneVT())
-		}
-		return true
-	})
-	for _, device := range invited {
-		device.TokenKey, names = nil, append(names, device.Name)
-		kv.Save(e.tx, named(deviceTag, device.Name), device)
-	}
-	if len(names) > 0 {
-		e.say("cancel the unused tokens of %s", sample(names))
-	}
-	return names
 }
 
 func (e *trustEdit) listServerKeys(servers []*wire.Subject) error {

@@ -74,5 +74,7 @@ const (
 
 	ZoneKeys       = 5 // A zone is one however it is typed.
 	Returns        = 5 // A device that logs in again keeps what is held against it.
+	Leavers        = 5 // A token ends with its maker, and no ended token or key returns when the group goes back.
+	NewestBackup   = 5 // Decisions count as kept only beside it.
 	PublicSubjects = 5 // Accounts outlast a new client id.
 )

@@ -24,8 +24,8 @@ func (c *Client) LogOrder(ctx context.Context, order *wire.Order) error {
 }
 
 // Restrict makes again those restrictions that the cluster has lost, and returns them.
-func (c *Client) Restrict(ctx context.Context, kept []*wire.Restriction) ([]*wire.Restriction, error) {
-	lost, err := call(ctx, c, wire.ControlGroup, bulk, wire.MetaRestrict, &wire.Restrictions{All: kept})
+func (c *Client) Restrict(ctx context.Context, kept []*wire.Restriction, keeper string) ([]*wire.Restriction, error) {
+	lost, err := call(ctx, c, wire.ControlGroup, bulk, wire.MetaRestrict, &wire.Restrictions{All: kept, Keeper: keeper})
 	return lost.GetAll(), err
 }
 
