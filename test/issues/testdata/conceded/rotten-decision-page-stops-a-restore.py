@@ -8,7 +8,7 @@ from scenes import *
 
 def story(w):
     c = small(w)
-    ana, ben = c.device("ana"), c.device("ben")
+    ana, _ = c.device("ana"), c.device("ben")
     put(ana.shared + "/work.txt", "work"), settle(ana)
     c.must("device", "revoke", "ben")
     c.back_up(), c.back_up()

@@ -12,7 +12,7 @@ from core import *
 
 def main():
     with Rig(1, shards=2, blocks=3, folders=["shared", "other"], own_disks=["block1"]) as c:
-        a, (one, two, three) = c.devs[0], c.blocks
+        a, (one, _, three) = c.devs[0], c.blocks
         three.kill()
         sh(f"head -c {12 << 20} /dev/urandom > {a.shared}/film"); assert a.wait()
         time.sleep(2)

@@ -12,7 +12,7 @@ from core import *
 
 def main():
     with Rig(1, shards=2, blocks=3) as c:
-        a, (one, two, three) = c.devs[0], c.blocks
+        a, (one, _, three) = c.devs[0], c.blocks
         sh(f"echo first > {a.shared}/old"); assert a.wait(); time.sleep(3)
         sh(f"rm -rf {one.dir}/*")
         if CONTROL: one.kill(); one.start()

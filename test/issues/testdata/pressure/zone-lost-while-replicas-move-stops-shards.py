@@ -15,7 +15,7 @@ def main():
     zones = {f"{k}{i + 1}": "abc"[i] for i in range(3) for k in ("meta", "block", "gateway")}
     with Rig(2, zones=zones, blocks=3, gateways=3, shards=16, folders=F) as c:
         a, b = c.devs
-        new = add_server(c, "meta4", "meta", "a"); zones["meta4"] = "a"; time.sleep(3)
+        add_server(c, "meta4", "meta", "a"); zones["meta4"] = "a"; time.sleep(3)
         zone = [s for s in c.servers if zones[s.name] == "a"]
         drain = threading.Thread(target=lambda: c.admin("server", "drain", "meta1", limit=25)); drain.start()
         wide = lambda: [g["group"] for g in json.loads(c.admin("cluster", "status", "--json").stdout)["groups"] if len(g["voters"] or []) == 4]
