@@ -815,6 +815,7 @@ type Unsent struct {
 	Parent        []byte                 `protobuf:"bytes,2,opt,name=parent,proto3" json:"parent,omitempty"`            // Set if the writer started from something older than Agreed.parent.
 	Blocks        []uint32               `protobuf:"varint,3,rep,packed,name=blocks,proto3" json:"blocks,omitempty"`    // Those that the servers may lack.
 	Overwritten   bool                   `protobuf:"varint,4,opt,name=overwritten,proto3" json:"overwritten,omitempty"` // A new link took it from beneath a draft, so it is sent only if that is given up.
+	Synced        bool                   `protobuf:"varint,5,opt,name=synced,proto3" json:"synced,omitempty"`           // Its program fsynced it.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -873,6 +874,13 @@ func (x *Unsent) GetBlocks() []uint32 {
 func (x *Unsent) GetOverwritten() bool {
 	if x != nil {
 		return x.Overwritten
+	}
+	return false
+}
+
+func (x *Unsent) GetSynced() bool {
+	if x != nil {
+		return x.Synced
 	}
 	return false
 }
@@ -1145,6 +1153,75 @@ func (x *Queued) GetResent() *Resent {
 	return nil
 }
 
+// Postponed is a save that was replaced while its new file waited to be sent.
+type Postponed struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Queued        *Queued                `protobuf:"bytes,1,opt,name=queued,proto3" json:"queued,omitempty"`        // Its op has no id or parent yet.
+	Paths         [][]byte               `protobuf:"bytes,2,rep,name=paths,proto3" json:"paths,omitempty"`          // Those that it has had in its folder, the latest last.
+	Temporary     bool                   `protobuf:"varint,3,opt,name=temporary,proto3" json:"temporary,omitempty"` // Its name looks so, and under any other it would be only a beginning.
+	Step          bool                   `protobuf:"varint,4,opt,name=step,proto3" json:"step,omitempty"`           // A copier or a reader of an ignored file made it, with no fsync, and was still at work.
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Postponed) Reset() {
+	*x = Postponed{}
+	mi := &file_entry_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Postponed) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Postponed) ProtoMessage() {}
+
+func (x *Postponed) ProtoReflect() protoreflect.Message {
+	mi := &file_entry_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Postponed.ProtoReflect.Descriptor instead.
+func (*Postponed) Descriptor() ([]byte, []int) {
+	return file_entry_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *Postponed) GetQueued() *Queued {
+	if x != nil {
+		return x.Queued
+	}
+	return nil
+}
+
+func (x *Postponed) GetPaths() [][]byte {
+	if x != nil {
+		return x.Paths
+	}
+	return nil
+}
+
+func (x *Postponed) GetTemporary() bool {
+	if x != nil {
+		return x.Temporary
+	}
+	return false
+}
+
+func (x *Postponed) GetStep() bool {
+	if x != nil {
+		return x.Step
+	}
+	return false
+}
+
 // Resent says, on a file's last such op, how the file stood before they were planned.
 type Resent struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1157,7 +1234,7 @@ type Resent struct {
 
 func (x *Resent) Reset() {
 	*x = Resent{}
-	mi := &file_entry_proto_msgTypes[6]
+	mi := &file_entry_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1169,7 +1246,7 @@ func (x *Resent) String() string {
 func (*Resent) ProtoMessage() {}
 
 func (x *Resent) ProtoReflect() protoreflect.Message {
-	mi := &file_entry_proto_msgTypes[6]
+	mi := &file_entry_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1182,7 +1259,7 @@ func (x *Resent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Resent.ProtoReflect.Descriptor instead.
 func (*Resent) Descriptor() ([]byte, []int) {
-	return file_entry_proto_rawDescGZIP(), []int{6}
+	return file_entry_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Resent) GetIsLast() bool {
@@ -1226,7 +1303,7 @@ type Folder struct {
 
 func (x *Folder) Reset() {
 	*x = Folder{}
-	mi := &file_entry_proto_msgTypes[7]
+	mi := &file_entry_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1238,7 +1315,7 @@ func (x *Folder) String() string {
 func (*Folder) ProtoMessage() {}
 
 func (x *Folder) ProtoReflect() protoreflect.Message {
-	mi := &file_entry_proto_msgTypes[7]
+	mi := &file_entry_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1251,7 +1328,7 @@ func (x *Folder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Folder.ProtoReflect.Descriptor instead.
 func (*Folder) Descriptor() ([]byte, []int) {
-	return file_entry_proto_rawDescGZIP(), []int{7}
+	return file_entry_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Folder) GetId() uint64 {
@@ -1351,7 +1428,7 @@ type Aside struct {
 
 func (x *Aside) Reset() {
 	*x = Aside{}
-	mi := &file_entry_proto_msgTypes[8]
+	mi := &file_entry_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1363,7 +1440,7 @@ func (x *Aside) String() string {
 func (*Aside) ProtoMessage() {}
 
 func (x *Aside) ProtoReflect() protoreflect.Message {
-	mi := &file_entry_proto_msgTypes[8]
+	mi := &file_entry_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1376,7 +1453,7 @@ func (x *Aside) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Aside.ProtoReflect.Descriptor instead.
 func (*Aside) Descriptor() ([]byte, []int) {
-	return file_entry_proto_rawDescGZIP(), []int{8}
+	return file_entry_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Aside) GetPath() string {
@@ -1485,12 +1562,13 @@ const file_entry_proto_rawDesc = "" +
 	"\x0emade_from_held\x18\xb4\x01 \x01(\bR\fmadeFromHeld\"D\n" +
 	"\x06Agreed\x12\x16\n" +
 	"\x06parent\x18\x01 \x01(\fR\x06parent\x12\"\n" +
-	"\x05place\x18\x02 \x01(\v2\f.vouch.PlaceR\x05place\"j\n" +
+	"\x05place\x18\x02 \x01(\v2\f.vouch.PlaceR\x05place\"\x82\x01\n" +
 	"\x06Unsent\x12\x0e\n" +
 	"\x02op\x18\x01 \x01(\fR\x02op\x12\x16\n" +
 	"\x06parent\x18\x02 \x01(\fR\x06parent\x12\x16\n" +
 	"\x06blocks\x18\x03 \x03(\rR\x06blocks\x12 \n" +
-	"\voverwritten\x18\x04 \x01(\bR\voverwritten\"\x80\x04\n" +
+	"\voverwritten\x18\x04 \x01(\bR\voverwritten\x12\x16\n" +
+	"\x06synced\x18\x05 \x01(\bR\x06synced\"\x80\x04\n" +
 	"\x05Draft\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x121\n" +
 	"\n" +
@@ -1520,7 +1598,12 @@ const file_entry_proto_rawDesc = "" +
 	"\x04from\x18\x03 \x01(\v2\f.vouch.PlaceR\x04from\x12)\n" +
 	"\x05bytes\x18\x04 \x01(\v2\x13.vouch.entry.StoredR\x05bytes\x12\x16\n" +
 	"\x06blocks\x18\x05 \x03(\rR\x06blocks\x12,\n" +
-	"\x06resent\x18\x96\x01 \x01(\v2\x13.vouch.entry.ResentR\x06resent\"b\n" +
+	"\x06resent\x18\x96\x01 \x01(\v2\x13.vouch.entry.ResentR\x06resent\"\x80\x01\n" +
+	"\tPostponed\x12+\n" +
+	"\x06queued\x18\x01 \x01(\v2\x13.vouch.entry.QueuedR\x06queued\x12\x14\n" +
+	"\x05paths\x18\x02 \x03(\fR\x05paths\x12\x1c\n" +
+	"\ttemporary\x18\x03 \x01(\bR\ttemporary\x12\x12\n" +
+	"\x04step\x18\x04 \x01(\bR\x04step\"b\n" +
 	"\x06Resent\x12\x17\n" +
 	"\ais_last\x18\x01 \x01(\bR\x06isLast\x12+\n" +
 	"\brevision\x18\x02 \x01(\v2\x0f.vouch.RevisionR\brevision\x12\x12\n" +
@@ -1581,7 +1664,7 @@ func file_entry_proto_rawDescGZIP() []byte {
 }
 
 var file_entry_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_entry_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_entry_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_entry_proto_goTypes = []any{
 	(Check)(0),              // 0: vouch.entry.Check
 	(Keep)(0),               // 1: vouch.entry.Keep
@@ -1593,54 +1676,56 @@ var file_entry_proto_goTypes = []any{
 	(*Unsent)(nil),          // 7: vouch.entry.Unsent
 	(*Draft)(nil),           // 8: vouch.entry.Draft
 	(*Queued)(nil),          // 9: vouch.entry.Queued
-	(*Resent)(nil),          // 10: vouch.entry.Resent
-	(*Folder)(nil),          // 11: vouch.entry.Folder
-	(*Aside)(nil),           // 12: vouch.entry.Aside
-	(wire.Kind)(0),          // 13: vouch.Kind
-	(*wire.Place)(nil),      // 14: vouch.Place
-	(*wire.Revision)(nil),   // 15: vouch.Revision
-	(*wire.Doubt)(nil),      // 16: vouch.Doubt
-	(*wire.Attributes)(nil), // 17: vouch.Attributes
-	(*wire.Content)(nil),    // 18: vouch.Content
-	(*wire.Op)(nil),         // 19: vouch.Op
-	(*wire.Cursor)(nil),     // 20: vouch.Cursor
-	(*wire.Fork)(nil),       // 21: vouch.Fork
+	(*Postponed)(nil),       // 10: vouch.entry.Postponed
+	(*Resent)(nil),          // 11: vouch.entry.Resent
+	(*Folder)(nil),          // 12: vouch.entry.Folder
+	(*Aside)(nil),           // 13: vouch.entry.Aside
+	(wire.Kind)(0),          // 14: vouch.Kind
+	(*wire.Place)(nil),      // 15: vouch.Place
+	(*wire.Revision)(nil),   // 16: vouch.Revision
+	(*wire.Doubt)(nil),      // 17: vouch.Doubt
+	(*wire.Attributes)(nil), // 18: vouch.Attributes
+	(*wire.Content)(nil),    // 19: vouch.Content
+	(*wire.Op)(nil),         // 20: vouch.Op
+	(*wire.Cursor)(nil),     // 21: vouch.Cursor
+	(*wire.Fork)(nil),       // 22: vouch.Fork
 }
 var file_entry_proto_depIdxs = []int32{
-	13, // 0: vouch.entry.Entry.kind:type_name -> vouch.Kind
-	14, // 1: vouch.entry.Entry.place:type_name -> vouch.Place
+	14, // 0: vouch.entry.Entry.kind:type_name -> vouch.Kind
+	15, // 1: vouch.entry.Entry.place:type_name -> vouch.Place
 	5,  // 2: vouch.entry.Entry.saved:type_name -> vouch.entry.Stored
 	5,  // 3: vouch.entry.Entry.earlier:type_name -> vouch.entry.Stored
 	8,  // 4: vouch.entry.Entry.draft:type_name -> vouch.entry.Draft
 	6,  // 5: vouch.entry.Entry.agreed:type_name -> vouch.entry.Agreed
-	15, // 6: vouch.entry.Entry.remote:type_name -> vouch.Revision
+	16, // 6: vouch.entry.Entry.remote:type_name -> vouch.Revision
 	7,  // 7: vouch.entry.Entry.unsent:type_name -> vouch.entry.Unsent
 	1,  // 8: vouch.entry.Entry.keep:type_name -> vouch.entry.Keep
-	14, // 9: vouch.entry.Entry.intended:type_name -> vouch.Place
+	15, // 9: vouch.entry.Entry.intended:type_name -> vouch.Place
 	2,  // 10: vouch.entry.Entry.sharing:type_name -> vouch.entry.Sharing
-	16, // 11: vouch.entry.Entry.settled_doubt:type_name -> vouch.Doubt
-	17, // 12: vouch.entry.Stored.attributes:type_name -> vouch.Attributes
-	18, // 13: vouch.entry.Stored.content:type_name -> vouch.Content
-	16, // 14: vouch.entry.Stored.doubt:type_name -> vouch.Doubt
-	14, // 15: vouch.entry.Stored.place:type_name -> vouch.Place
+	17, // 11: vouch.entry.Entry.settled_doubt:type_name -> vouch.Doubt
+	18, // 12: vouch.entry.Stored.attributes:type_name -> vouch.Attributes
+	19, // 13: vouch.entry.Stored.content:type_name -> vouch.Content
+	17, // 14: vouch.entry.Stored.doubt:type_name -> vouch.Doubt
+	15, // 15: vouch.entry.Stored.place:type_name -> vouch.Place
 	0,  // 16: vouch.entry.Stored.check:type_name -> vouch.entry.Check
-	14, // 17: vouch.entry.Agreed.place:type_name -> vouch.Place
-	17, // 18: vouch.entry.Draft.attributes:type_name -> vouch.Attributes
+	15, // 17: vouch.entry.Agreed.place:type_name -> vouch.Place
+	18, // 18: vouch.entry.Draft.attributes:type_name -> vouch.Attributes
 	3,  // 19: vouch.entry.Draft.recovery:type_name -> vouch.entry.Recovery
-	19, // 20: vouch.entry.Queued.op:type_name -> vouch.Op
-	14, // 21: vouch.entry.Queued.from:type_name -> vouch.Place
+	20, // 20: vouch.entry.Queued.op:type_name -> vouch.Op
+	15, // 21: vouch.entry.Queued.from:type_name -> vouch.Place
 	5,  // 22: vouch.entry.Queued.bytes:type_name -> vouch.entry.Stored
-	10, // 23: vouch.entry.Queued.resent:type_name -> vouch.entry.Resent
-	15, // 24: vouch.entry.Resent.revision:type_name -> vouch.Revision
-	20, // 25: vouch.entry.Folder.cursor:type_name -> vouch.Cursor
-	20, // 26: vouch.entry.Folder.taking:type_name -> vouch.Cursor
-	21, // 27: vouch.entry.Folder.forks:type_name -> vouch.Fork
-	5,  // 28: vouch.entry.Aside.saved:type_name -> vouch.entry.Stored
-	29, // [29:29] is the sub-list for method output_type
-	29, // [29:29] is the sub-list for method input_type
-	29, // [29:29] is the sub-list for extension type_name
-	29, // [29:29] is the sub-list for extension extendee
-	0,  // [0:29] is the sub-list for field type_name
+	11, // 23: vouch.entry.Queued.resent:type_name -> vouch.entry.Resent
+	9,  // 24: vouch.entry.Postponed.queued:type_name -> vouch.entry.Queued
+	16, // 25: vouch.entry.Resent.revision:type_name -> vouch.Revision
+	21, // 26: vouch.entry.Folder.cursor:type_name -> vouch.Cursor
+	21, // 27: vouch.entry.Folder.taking:type_name -> vouch.Cursor
+	22, // 28: vouch.entry.Folder.forks:type_name -> vouch.Fork
+	5,  // 29: vouch.entry.Aside.saved:type_name -> vouch.entry.Stored
+	30, // [30:30] is the sub-list for method output_type
+	30, // [30:30] is the sub-list for method input_type
+	30, // [30:30] is the sub-list for extension type_name
+	30, // [30:30] is the sub-list for extension extendee
+	0,  // [0:30] is the sub-list for field type_name
 }
 
 func init() { file_entry_proto_init() }
@@ -1655,7 +1740,7 @@ func file_entry_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_entry_proto_rawDesc), len(file_entry_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   9,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -148,14 +148,14 @@ func Open(cfg Config) (*Core, error) {
 	c.status, c.Questions = c.newStatus()
 	c.aftermath = c.newAftermath()
 	c.rebuilder, c.intent, c.refreshed = c.newRebuilder(orphanage), c.newIntent(), c.newRefreshed()
-	c.restores = c.newRestores()
+	c.restores, c.postponed = c.newRestores(), c.newPostponed()
 	if err := c.recover(condition, journalIsBehind, recovered); err != nil {
 		return nil, errors.Join(fmt.Errorf("recover unsent saves: %w", err), c.store.Close())
 	}
 	if condition == index.Sound && !c.index.Flush() { // A torn index takes no changes until it is written anew, and lookups would fail.
 		_ = c.syncIndex() // The first round tries again.
 	}
-	c.migrateQuarantine()
+	c.errands.MigrateQuarantine(c.cfg.Logger)
 	c.opened = time.Now()
 	if c.rounds.MayLack() {
 		c.background.Go(c.rounds.FindLacking)

@@ -14,7 +14,7 @@ var waysToSaveAgain = map[string]func(m *member, name, text string){
 	"renaming":    (*member).replace,
 	"deleting first": func(m *member, name, text string) {
 		_ = m.tryRemoveAll(name)
-		m.write(name, text)
+		m.open(name, overwrite).write(text).sync().close()
 	},
 	"moving away": func(m *member, name, text string) {
 		_ = m.tryRename(name, name+"~", files.NoReplace)

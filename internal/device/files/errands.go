@@ -1,12 +1,9 @@
 package files
 
 import (
-	"strings"
-
 	"vouch/internal/device/content"
 	"vouch/internal/device/entry"
 	"vouch/internal/device/errand"
-	"vouch/internal/device/quarantine"
 	"vouch/internal/device/tree"
 	"vouch/internal/disk"
 )
@@ -55,28 +52,4 @@ func (c *Core) resumeSaved(r *recovery, job *errand.Errand) {
 		c.notify(job.Path, "a save was lost on its way to quarantine")
 	}
 	c.holdSaved(job)
-}
-
-func (c *Core) migrateQuarantine() {
-	older, err := c.quarantine.Migrate(c.folderOfItem)
-	if err != nil {
-		c.cfg.Logger.Warn("cannot bring the quarantine up to date until the next start", "error", err)
-	}
-	c.background.Go(func() { c.quarantine.SumOlder(c.ctx, older) })
-}
-
-// folderOfItem finds where an earlier release set an item aside: by its file, or else by a name that no later folder has taken. It is zero in doubt.
-func (c *Core) folderOfItem(item quarantine.Item) (id uint64) {
-	c.locked(func() {
-		name, _, _ := strings.Cut(item.Path, "/")
-		if f := c.folderNamed(name); f != nil && f.AddedNs <= item.Time.UnixNano() {
-			id = f.Id
-		}
-		for _, f := range c.all {
-			if item.Source != 0 && c.peek(key{f, item.Source}) != nil {
-				id = f.Id
-			}
-		}
-	})
-	return id
 }

@@ -93,6 +93,9 @@ func (c *Core) Audit() (err error) {
 				turns.Hold(h.turn)
 			}
 		}
+		for _, turn := range c.postponed.Turns(f.shared()) {
+			turns.Hold(turn)
+		}
 		named, inodes := 0, map[uint64]uint64{}
 		for _, id := range c.lastParts(entryTable.in(f)) {
 			e := c.get(key{f, id})
@@ -136,6 +139,9 @@ func (c *Core) Audit() (err error) {
 		if job := c.errands.Promised(id); job.Saved != nil {
 			uses[job.Saved.Body]++
 		}
+	}
+	for _, body := range c.postponed.Bodies() {
+		uses[body]++
 	}
 	for body, count := range uses {
 		check(max(1, decodeCount(c.index.Get(sharedTable.key(body)))) == count, "body %x has %d users", body, count)

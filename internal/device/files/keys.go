@@ -21,6 +21,7 @@ const (
 	nameTable      table = 'n' // folder, directory, cookie, file
 	unsettledTable table = 'u' // folder, file: the entries that recovery looks at
 	queueTable     table = 'q' // folder, position → entry.Queued
+	postponedTable table = '~' // See postponed.Config.
 	linkTable      table = 'l' // folder, link, file
 	blockTable     table = 'b' // folder, start of a large block's hash → file
 	conflictTable  table = 'c' // folder, file

@@ -266,6 +266,7 @@ func (c *Core) record(e *file) {
 	c.aftermath.Changed(change)
 	c.waiting.Changed(change)
 	c.rules.Changed(change)
+	c.postponed.Changed(change)
 	c.intent.Changed(change)
 	c.journals.Changed(change)
 	c.watchJournal(e, old)

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"vouch/internal/device/entry"
+	"vouch/internal/device/postponed"
 	"vouch/internal/wire"
 )
 
@@ -14,6 +15,9 @@ import (
 
 // noteDeparture runs when an entry's name changes. A deletion is queued later, and has not seen what arrives meanwhile.
 func (c *Core) noteDeparture(e *file) {
+	if e.listed != nil && e.Place != nil && e.Agreed == nil && postponed.MakesWay(e.listed, e.Place) {
+		c.keepUnsent(e)
+	}
 	if delete(c.deletedAfter, e.key); e.Place == nil && e.Agreed != nil {
 		c.deletedAfter[e.key] = c.movesShownUpTo(e)
 	}

@@ -9,6 +9,7 @@ import (
 	"vouch/internal/device/content"
 	"vouch/internal/device/entry"
 	"vouch/internal/device/outbox"
+	"vouch/internal/device/postponed"
 	"vouch/internal/device/rounds"
 	"vouch/internal/device/settle"
 	"vouch/internal/device/tree"
@@ -39,6 +40,7 @@ func (o *op) key() key { return key{o.folder, o.Entry} }
 
 type outgoing struct {
 	outbox          *outbox.Outbox[*op]
+	postponed       *postponed.Saves
 	due             settle.Waits[key]
 	queued          map[key][]*op
 	deletions       map[spot]*op              // The last queued one of each name.

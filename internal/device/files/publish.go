@@ -71,7 +71,7 @@ func (c *Core) tryToPublish(e *file, force bool) (waits bool) {
 			wait = max(wait, timings.Temporary)
 		}
 	}
-	if !force && (c.awaitsItsJob(e) || c.copySettles(e) || wait > 0 && !c.hasSettled(e.key, wait)) {
+	if !force && !c.postponed.IsOverdue(e.view()) && (c.awaitsItsJob(e) || c.copySettles(e) || wait > 0 && !c.hasSettled(e.key, wait)) {
 		return true
 	}
 	delete(c.due, e.key)
@@ -151,6 +151,8 @@ func (c *Core) amend(e *file) bool {
 func (c *Core) enqueue(e *file, verb wire.Op_Verb) {
 	if verb == wire.Op_SET_ATTRIBUTES && c.amend(e) {
 		return
+	} else if verb == wire.Op_CREATE {
+		verb = c.enqueuePostponed(e)
 	}
 	c.intent.Queueing(e.view(), verb)
 	request := &wire.Op{Id: c.newOpID(), Verb: verb, File: e.id, Parent: e.Agreed.GetParent(), Kind: e.Kind, Place: e.Place}

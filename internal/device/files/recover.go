@@ -56,6 +56,7 @@ func (c *Core) recover(condition index.Condition, journalIsBehind bool, recovere
 		c.mirror.Recall(f.shared())
 		c.recallDefeats(f)
 		c.recoverQueue(r, f)
+		c.recallPostponed(r, f)
 	}
 	if c.waiting.Recall(cmp.Or(c.cfg.Lasting, c.cfg.Outside), c.cfg.Boot) {
 		c.disownQueuedSaves()
@@ -64,10 +65,13 @@ func (c *Core) recover(condition index.Condition, journalIsBehind bool, recovere
 	c.errands.Recall(func(job *errand.Errand) bool { return c.resumeErrand(r, job) })
 	c.intent.Load(c.inDoubt())
 	// Nothing may be published or followed until every entry has been seen: one may depend on another.
-	var unsettled, coming []key
+	var rules, unsettled, coming []key
 	for _, f := range c.all {
 		for i, id := range c.lastParts(unsettledTable.in(f)) {
 			e := c.get(key{f, id})
+			if isRulesFile(e.Remote.GetPlace()) && !e.Vacated() {
+				rules = append(rules, e.key)
+			}
 			if c.noteClaim(e.key, nil, e.claimed); e.Place == nil && e.Agreed == nil || lacksOnlyBytes(e) {
 				coming = append(coming, e.key)
 			} else if c.recoverEntry(r, e); needsRecovery(e) {
@@ -101,6 +105,7 @@ func (c *Core) recover(condition index.Condition, journalIsBehind bool, recovere
 		c.rebuilder.NoteOrder()
 		c.rounds.Order(order)
 	})
+	inChunks(c, rules, func(k key) { c.revisit(c.get(k)) }) // New files wait only for rules that are known to be coming.
 	// Sealed ones go first: they have no draft, and judging a database takes in its journals.
 	for _, sealed := range []bool{true, false} {
 		for n, found := range r.drafts {
@@ -207,7 +212,7 @@ func (c *Core) keepRemains(r *recovery, e *file, id uint64) {
 	}
 	judged := verdict.OfWrite(verdict.Write{})
 	c.noteIncident(c.path(e), judged)
-	c.errands.Remember(&errand.Errand{ID: id, Aside: &entry.Aside{Path: c.path(e), Reason: string(judged) + ": the record of what was written did not survive"}})
+	c.errands.Remember(&errand.Errand{ID: id, Aside: &entry.Aside{Folder: e.folder.Id, Path: c.path(e), Reason: string(judged) + ": the record of what was written did not survive"}})
 }
 
 // recoverQueue loads a folder's ops. One whose bytes are gone is sent all the

@@ -91,6 +91,7 @@ func (c *Core) removable(e *file, isDir bool) error {
 // published, in case this is the first step of saving it anew.
 func (c *Core) unlink(e *file) {
 	c.endCopy(e)
+	c.keepUnsent(e)
 	c.leaveToLinks(e)
 	c.disown(e)
 	e.Place = nil

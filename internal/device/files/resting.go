@@ -14,7 +14,7 @@ import (
 
 // admitSave refuses what would have the client killed for lack of memory, and again at each start.
 func (c *Core) admitSave() error {
-	if c.cfg.QueueMemory > 0 && c.outbox.Weight() > c.cfg.QueueMemory {
+	if c.cfg.QueueMemory > 0 && c.outbox.Weight()+c.postponed.Weight() > c.cfg.QueueMemory {
 		return syscall.ENOSPC
 	}
 	return nil

@@ -97,6 +97,7 @@ func (c *Core) finishSave(n *node, version *content.Version) {
 		if e.Vacated() {
 			c.publish(e, true) // The move has its own turn, and was no step of a save.
 		}
+		c.keepUnsent(e)
 	}
 	c.endWork(n)
 	if n.version != nil {
@@ -128,6 +129,9 @@ func (c *Core) finishSave(n *node, version *content.Version) {
 		saved := stored.CloneVT()
 		saved.Doubt = doubt.IfUnread(saved.Doubt, w.Unread)
 		c.noteSaveBy(w.Author, e, saved, op, parent, e.Saved.GetContent())
+		if e.Unsent != nil {
+			e.Unsent.Synced = w.Synced
+		}
 		if w.Mixes && !w.Truncated {
 			c.markDoubt(e, doubt.Mixed)
 		}

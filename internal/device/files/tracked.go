@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"iter"
 	"maps"
+	"slices"
 
 	"vouch/internal/device/bodies"
 	"vouch/internal/device/content"
@@ -44,4 +45,6 @@ func (c *Core) newBodies() *bodies.Count {
 	return bodies.New(view{c}, c.index, c.store, bodies.Tables{Shared: tree.Table(sharedTable), Garbage: tree.Table(garbageTable)})
 }
 
-func (v view) Borrowed() iter.Seq[uint64] { return maps.Keys(v.c.borrowers) }
+func (v view) Borrowed() iter.Seq[uint64] {
+	return slices.Values(slices.AppendSeq(v.c.postponed.Bodies(), maps.Keys(v.c.borrowers)))
+}

@@ -32,6 +32,9 @@ func (c *Core) unqueue(f *folder, matched map[uint64]bool, matches func(tree.Op)
 			if len(ops) == 0 || ops[0] != first || slices.ContainsFunc(ops, isOut) || e != nil && e.Remote != nil {
 				continue
 			}
+			if e.exists() {
+				c.postponed.TakeBack(view{c}.OpsOf(e.shared()), matches)
+			}
 			for _, o := range ops {
 				named[o.Op.Place.GetDirectory()]--
 				c.drop(o)

@@ -60,7 +60,7 @@ func (c *Core) nextDeadline(retryAt time.Time) (first time.Time) {
 }
 
 func (c *Core) troubled() bool {
-	return len(c.stalled)+len(c.damaged)+c.errands.Len()+c.supply.Kept()+c.rounds.Unhashed()+c.rules.Undecided()+len(c.defeats) > 0 || c.mirror.Failing() || c.rebuilder.HasWork() || c.halted
+	return len(c.stalled)+len(c.damaged)+c.errands.Len()+c.supply.Kept()+c.rounds.Unhashed()+c.rules.Undecided()+c.postponed.Files()+len(c.defeats) > 0 || c.mirror.Failing() || c.rebuilder.HasWork() || c.halted
 }
 
 // retry has another go at whatever failed.
@@ -90,5 +90,6 @@ func (c *Core) retry() {
 	c.mirror.Retry()
 	c.rounds.RetryHashing()
 	c.rules.Retry()
+	c.postponed.Sweep()
 	c.reviewDefeats()
 }

@@ -77,7 +77,7 @@ func (c *Core) wait(ctx context.Context, in scope) error {
 	// Only now can the heads cover what those ops caused, such as conflict copies.
 	if err := c.until(ctx, func() bool {
 		return !slices.ContainsFunc(c.all, func(f *folder) bool {
-			return in.covers(f) && !in.stuck(f) && len(f.queue.Ops) > 0 && f.queue.Ops[0].Position <= last
+			return in.covers(f) && !in.stuck(f) && (len(f.queue.Ops) > 0 && f.queue.Ops[0].Position <= last || c.postponed.HoldsUp(f.shared(), last))
 		})
 	}); err != nil {
 		return err

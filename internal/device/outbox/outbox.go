@@ -117,7 +117,7 @@ func (q *Queue[O]) Push(o O) {
 	if p.from = &q.origin; p.Op.Verb != wire.Op_SET_ATTRIBUTES {
 		q.Bar(p.Position)
 	}
-	p.weight = weightOf(p.Op)
+	p.weight = WeightOf(p.Op)
 	q.weight += p.weight
 	i := len(q.Ops)
 	for i > 0 && q.Ops[i-1].pending().Position > o.pending().Position {

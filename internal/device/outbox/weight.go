@@ -5,7 +5,8 @@ import "vouch/internal/wire"
 // A core keeps about this much for each op, and this many copies of its content's hashes.
 const opBytes, hashCopies = 4 << 10, 4
 
-func weightOf(op *wire.Op) int64 { return opBytes + hashCopies*int64(len(op.Content.GetHashes())) }
+// WeightOf estimates the memory that one op takes.
+func WeightOf(op *wire.Op) int64 { return opBytes + hashCopies*int64(len(op.Content.GetHashes())) }
 
 // Weight estimates the memory that all queued ops take.
 func (b *Outbox[O]) Weight() (bytes int64) {

@@ -1,0 +1,39 @@
+# Saves that waited replaced each other
+
+**Found by** models testing the client, checking a record of random work, and trying public reports; and by the independent check.
+
+**How it showed.** Fsynced, closed saves were in no revision and no quarantine:
+
+| Where | Cause |
+|---|---|
+| 99 of 100 saves of a new `.progress`, or of any new file of a script that had read `.env`. The file did not leave while they went on, markers passed it, and `wait` exited 0 | An entry has room for one unsent save. Each replaced the last, began its wait again and gave up its turn |
+| Saves of a new file whose ignore rules were on their way | The same |
+| Four of five offline saves of `report.txt`, once called `report.part`, when a colleague added `*.part` | One matching op took back all of the file's |
+| A save by rename of a held file, at the next | Only edits in place counted as saves on a held draft |
+
+**Fix.** A save that is replaced while its new file waits is kept outside the queue, with its turn (`device/postponed`). If a file leaves under that name, those go first.
+The rules are asked about every path that each has had. A file that is still being saved after 2 s leaves, or after 5 s if its job might be rewriting a secret.
+A held draft counts as a save if it is held only for what it was made from, or if it was fsynced and closed.
+
+| Option | Why not |
+|---|---|
+| Send the earlier save as the next arrives | `grep -v X .env > new; echo X=1 >> new; mv new .env` would publish the secret, and every file built in steps its temporary name |
+| Queue it, and keep it from being sent | Every path that offers an op would have to know |
+| Quarantine it | Ordinary work would need a person |
+
+## Every place that drops finished bytes
+
+| Place | What it needs first |
+|---|---|
+| A newer revision, from the log | The log continues the device's position, by id and time |
+| A snapshot, a wipe | [The servers' proof](a-wipe-took-the-last-copy.md) of the position, or else of each revision |
+| An eviction | The position, and the blocks |
+| A rebuild | [A revision with those bytes](an-only-copy-was-taken-for-deleted.md), where sync could have left it |
+| The next save, a rename over it, a rule | `keepUnsent` or `TakeBack`, as above. A held draft goes through `dropWork` |
+| A refusal, damage, `discard` | Nothing: those go to quarantine |
+| A purge, `quarantine drop` | A person's order, [by id](quarantine-knew-folders-by-name.md) |
+| Deleting or ignoring a file that has never left | A person's order. So go the steps of a temporary file that is renamed |
+
+**Cost.** A busy new file holds up its folder once, for 2 s. A temporary file that is deleted keeps its room for up to 2 s more. Deleting a copy of a held file leaves an item in quarantine.
+
+**Tests.** `postponed_test.go`, which also has fifteen ways in which an earlier save must not leave, and `TestASaveThatIsHeldForWhatItWasMadeFromIsNeverDropped`.
