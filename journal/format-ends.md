@@ -55,3 +55,20 @@ A colleague's PNG was cut in five ways by fourteen routes in a demo: connected, 
 - Not tried then: a crash just after sealing loses a mark from a program's end (lead: keep it in `entry.Draft`), and held text that comes back changed under another name.
 
 [Checks after sealing](checks-after-sealing.md) has what became of the directory, the gzip and the crash.
+
+## Four cuts that passed
+
+[Reading the specifications](reading-against-specifications.md) found them. Real programs' files were then cut at every byte, and tars at up to 1,500 block boundaries each. None of these files was called cut while whole.
+
+| Format | Writers | Cuts that passed | And now |
+|---|---|---|---|
+| [tar of over 64 members](bugs/a-members-zeros-closed-a-tar.md) | 17 files of GNU tar, bsdtar, BusyBox, pax, Python and git; most members end in zeros | Up to 1,107 of 1,390 | Up to 12, in the closing padding |
+| Deflated PSD | 12 of psd-tools. ImageMagick uses run lengths there even if asked to deflate | 1,104 of 1,222 in one | None |
+| TIFF with Exif | 38 of ExifTool, Exiv2, libtiff, GIMP, ImageMagick, OpenImageIO, vips, Java and Pillow. None put Exif last, so one was constructed | 38 of 1,902 in that | 1 |
+| Compressed blend | 2 of Blender, and 5 archives of scenes that were only checked whole | 4 in each | None |
+
+- **A deflated picture has no length and no closing mark,** so headers and ends cannot tell. It cannot be a stated limit either, since its bytes do tell. It is inflated by gzip's code, within gzip's bounds.
+- **Following every Exif offset would hold whole files.** Pillow, given a picture's own tags, copies the offset without the directory. Its result equalled the constructed file cut just before its Exif, byte for byte, so that one cut is a limit.
+  Exif is followed only to explain bytes after all else. One that lies before the picture's end, with only its values last, is not followed; no writer tried does that.
+- **One frame that begins a scene** is either Blender's first or all of `zstd scene.blend`. A frame that states a size of up to 4 MiB and has no checksum is inflated, and must have the scene's end: 7 ms for one of 842 KiB.
+  Other frames are not Blender's, which also ends the needless hold of `zstd -c a.blend b.blend`.

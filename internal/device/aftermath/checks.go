@@ -100,7 +100,9 @@ func isUnchecked(change tree.Change) bool {
 	if e.Ignored || e.Remote != nil && entry.SameContent(e.Saved.Content, e.Remote.Content) {
 		return false
 	}
-	return e.Saved.Check == entry.Check_PUT_OFF || replacedBy(change).GetSize() > 0 && (before.Partial || before.Beginning || e.Saved.Partial)
+	v := entry.VersionOf(e.Saved)
+	isColleagues := v.Theirs == v.Content // Its author's check may have found it cut, or have yet to end.
+	return e.Saved.Check == entry.Check_PUT_OFF || replacedBy(change).GetSize() > 0 && (before.Partial || before.Beginning || e.Saved.Partial || isColleagues)
 }
 
 func replacedBy(change tree.Change) *wire.Content {

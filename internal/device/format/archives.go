@@ -38,24 +38,27 @@ func beginsTar(head string) bool {
 	return head[257:265] == "ustar\x0000" || head[257:265] == "ustar  \x00"
 }
 
-// endOfTar wants the blocks of zeros that follow the last member. The library also takes a file that just stops there.
+// endOfTar wants a block of zeros after the last member. Only a walk tells that from a member's own zeros.
+// The library takes a file that just stops, so it is given zeros past the end, and where it then stops decides.
 func endOfTar(f *file) End {
-	const block = 512
-	if f.size%block == 0 && f.size > 2*block && isZeros(f.at(f.size-2*block, 2*block)) {
-		return Closed
-	}
-	source := f.reader()
+	const block, longWalk = 512, 64
+	seemsClosed := f.size%block == 0 && f.size > 2*block && isZeros(f.at(f.size-2*block, 2*block))
+	source := io.NewSectionReader(f, 0, beyond)
 	members := tar.NewReader(source)
-	for {
+	for walked := int64(0); ; walked++ {
 		_, err := members.Next()
 		at, _ := source.Seek(0, io.SeekCurrent)
-		switch {
-		case errors.Is(err, io.EOF) && at%block == 0 && isZeros(f.at(at-block, block)):
-			return f.endsAt(at)
-		case errors.Is(err, io.EOF), errors.Is(err, io.ErrUnexpectedEOF):
-			return Cut
+		switch isOver := errors.Is(err, io.EOF) && (at <= f.size || at-block == f.size); {
+		case f.stopped(), at > f.size && !isOver:
+			return f.cut()
+		case err != nil && seemsClosed:
+			return Closed
+		case isOver:
+			return f.endsAt(min(at, f.size))
 		case err != nil:
 			return Unknown
+		case seemsClosed && walked == longWalk+f.slack: // Each member costs a read, which a whole file should not wait for.
+			return f.giveUp()
 		}
 	}
 }

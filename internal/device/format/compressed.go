@@ -22,24 +22,34 @@ const (
 	lz4Start          = "\x04\x22\x4d\x18"
 )
 
-// Nothing but inflating finds the end of gzip.
+// Nothing but inflating finds the end of what is deflated.
 const (
-	maxGzip     = 32 << 20
+	maxDeflated = 32 << 20
 	maxInflated = 256 << 20
-	maxMembers  = 1 << 16
+	maxStreams  = 1 << 16
 	maxRatio    = 1032 // That deflate can reach.
 )
 
 func endOfGzip(f *file) End {
-	if f.size > maxGzip+f.slack {
+	var member gzip.Reader
+	open := func(source io.Reader) (io.Reader, error) {
+		err := member.Reset(source)
+		member.Multistream(false)
+		return &member, err
+	}
+	return endOfDeflated(f, 0, open, func(_ int64, next []byte) bool { return len(next) > 0 && bytes.HasPrefix([]byte(gzipStart), next) })
+}
+
+// endOfDeflated inflates one stream after another, for as long as goesOn expects more from the total so far and the next bytes.
+func endOfDeflated(f *file, at int64, open func(io.Reader) (io.Reader, error), goesOn func(inflated int64, next []byte) bool) End {
+	size, limit := f.size-at, maxInflated+maxRatio*f.slack
+	if size > maxDeflated+f.slack {
 		return f.giveUp()
 	}
-	var member gzip.Reader
-	source, room := bufio.NewReaderSize(f.reader(), int(min(f.size, 256<<10))), &io.LimitedReader{R: &member, N: maxInflated + maxRatio*f.slack}
-	for range maxMembers + f.slack {
-		err := member.Reset(source)
-		if err == nil {
-			member.Multistream(false)
+	source, room := bufio.NewReaderSize(io.NewSectionReader(f, at, size), int(min(size, 256<<10))), &io.LimitedReader{N: limit}
+	for range maxStreams + f.slack {
+		var err error
+		if room.R, err = open(source); err == nil {
 			_, err = io.Copy(io.Discard, room)
 		}
 		next, _ := source.Peek(len(gzipStart))
@@ -52,9 +62,10 @@ func endOfGzip(f *file) End {
 			return Unknown
 		case room.N == 0:
 			return f.giveUp()
+		case goesOn(limit-room.N, next):
 		case len(next) == 0:
 			return Closed
-		case !bytes.HasPrefix([]byte(gzipStart), next):
+		default:
 			return Open
 		}
 	}
@@ -102,30 +113,41 @@ func endOfZstd(f *file) End {
 		return Closed
 	}
 	end, frames := walkFrames(f, zstdStart, endOfZstdFrame)
-	if end == Closed && frames > 1 && inflatesToBlend(f) {
+	if end <= f.size && !f.is(end-4, endOfTable) && needsTable(f, frames) {
 		return Cut
 	}
-	return end
+	return f.endsAt(end)
 }
 
-func inflatesToBlend(f *file) bool {
-	const signature = "BLENDER"
-	decoder, err := zstd.NewReader(io.LimitReader(f.reader(), 1<<20), zstd.WithDecoderConcurrency(1), zstd.WithDecoderMaxWindow(8<<20))
+// needsTable tells Blender's frames from an archive of a scene. They are small, state their size and have no checksum, and the first is never the whole scene.
+func needsTable(f *file, frames int) bool {
+	const signature, maxFrame = "BLENDER", 4 << 20 // Twice Blender's buffer.
+	var first zstd.Header
+	if first.Decode(f.at(0, zstd.HeaderMaxSize)) != nil || !first.HasFCS || first.HasCheckSum || first.FrameContentSize > maxFrame {
+		return false
+	}
+	decoder, err := zstd.NewReader(io.LimitReader(f.reader(), maxFrame), zstd.WithDecoderConcurrency(1), zstd.WithDecoderMaxWindow(maxFrame))
 	if err != nil {
 		return false
 	}
 	defer decoder.Close()
-	head, _ := io.ReadAll(io.LimitReader(decoder, int64(len(signature))))
-	return string(head) == signature
+	var scene bytes.Buffer
+	if _, _ = io.CopyN(&scene, decoder, int64(len(signature))); scene.String() != signature {
+		return false
+	} else if frames > 1 {
+		return true
+	}
+	_, err = scene.ReadFrom(io.LimitReader(decoder, maxFrame))
+	return err == nil && beginsBlend(scene.String()) && endOfBlend(&file{source: bytes.NewReader(scene.Bytes()), size: int64(scene.Len())}) == Cut
 }
 
 func endOfLZ4(f *file) End {
 	end, _ := walkFrames(f, lz4Start, endOfLZ4Frame)
-	return end
+	return f.endsAt(end)
 }
 
 // walkFrames also passes the frames that zstd and LZ4 both leave to other programs.
-func walkFrames(f *file, signature string, endOfFrame func(f *file, at int64) int64) (_ End, frames int) {
+func walkFrames(f *file, signature string, endOfFrame func(f *file, at int64) int64) (end int64, frames int) {
 	const skippable = 0x184d2a50
 	for at := int64(0); ; {
 		switch {
@@ -134,7 +156,7 @@ func walkFrames(f *file, signature string, endOfFrame func(f *file, at int64) in
 		case f.begins(at, signature):
 			at, frames = endOfFrame(f, at+4), frames+1
 		default:
-			return f.endsAt(at), frames
+			return at, frames
 		}
 	}
 }

@@ -1,6 +1,6 @@
 // Package format says whether a file of a known format has its end. It goes by the bytes alone.
 //
-// It reads headers and ends. It also inflates gzip, and scans a JPEG whose last bytes are not its end.
+// It reads headers and ends. It also inflates what is deflated and states no length, and scans a JPEG whose last bytes are not its end.
 // Bytes that follow a format's end are no fault, and neither is any damage other than a cut.
 package format
 
@@ -47,7 +47,7 @@ type format struct {
 var formats = []format{
 	{"PNG", with("\x89PNG\r\n\x1a\n"), endOfPNG, true},
 	{"JPEG", with(jpegStart), endOfJPEG, true},
-	{"PSD", with("8BPS\x00\x01", "8BPS\x00\x02"), endOfPSD, true},
+	{"PSD", beginsPSD, endOfPSD, true},
 	{"EXR", with("v/1\x01\x02"), endOfEXR, true},
 	{"TIFF", with("II*\x00", "MM\x00*", "II+\x00", "MM\x00+"), endOfTIFF, false},
 	{"MP4 or MOV", beginsMovie, endOfMovie, false},
@@ -55,7 +55,7 @@ var formats = []format{
 	{"AIFF", beginsChunks("AIFF", "AIFC"), endOfChunks, false},
 	{"AVI", beginsChunks("AVI "), endOfChunks, false},
 	{"WebP", beginsChunks("WEBP"), endOfChunks, false},
-	{"blend", with("BLENDER_v", "BLENDER_V", "BLENDER-v", "BLENDER-V", largeBlend), endOfBlend, true},
+	{"blend", beginsBlend, endOfBlend, true},
 	{"glTF", with("glTF\x02\x00\x00\x00"), endOfGLB, true},
 	{"PDF", with("%PDF-1.", "%PDF-2."), endOfPDF, false},
 	{"zip", with("PK\x03\x04"), endOfZip, false},
@@ -105,7 +105,15 @@ func (f *file) check() (Finding, error) {
 
 // IsDear reports a file whose check takes time in proportion to its size.
 func IsDear(r io.ReaderAt, size int64) bool {
-	return size > Small && size <= maxGzip && (&file{source: r, size: size}).is(0, gzipStart)
+	if size <= Small {
+		return false
+	}
+	f := &file{source: r, size: size}
+	if beginsPSD(f.text(0, Telling)) {
+		picture := mergedPictureOf(f)
+		return picture.isDeflated() && size-picture.at <= maxDeflated
+	}
+	return size <= maxDeflated && f.is(0, gzipStart)
 }
 
 // Small is a size up to which no check is dear.

@@ -23,7 +23,7 @@ func check(t testing.TB, data string) Finding {
 
 func zeros(n int) string { return strings.Repeat("\x00", n) }
 
-// samples are what testdata/make.sh made, and scenes, of which Blender's smallest is too large to keep.
+// samples are what testdata/make.sh made, and small models of other files. Blender's smallest scene is too large to keep.
 func samples(t testing.TB) map[string]string {
 	found := map[string]string{
 		"64.blend":    "BLENDER-v304" + "DATA\x04" + zeros(19) + "mesh" + "ENDB" + zeros(20),
@@ -31,6 +31,10 @@ func samples(t testing.TB) map[string]string {
 		"large.blend": "BLENDER17-01v0500" + "DATA" + zeros(12) + "\x04" + zeros(15) + "mesh" + "ENDB" + zeros(28),
 		"scene.glb":   "glTF\x02\x00\x00\x00\x18\x00\x00\x00\x04\x00\x00\x00JSON{}  ",
 	}
+	scene := found["64.blend"]
+	found["blender.zst"] = frameOf(t, scene[:40]) + frameOf(t, scene[40:]) + "\x5e\x2a\x4d\x18\x09" + zeros(8) + "\xb1\xea\x92\x8f"
+	found["deflated.psd"], found["channels.psd"] = deflatedPSD(t, 8, zeros(3*64)), deflatedPSD(t, 8, zeros(64), zeros(64), zeros(64))
+	found["exif.tiff"] = tiffNamingExifAt(endOfPixels) + lastExif
 	paths, _ := filepath.Glob("testdata/samples/*")
 	require.NotEmpty(t, paths)
 	for _, path := range paths {
@@ -70,6 +74,8 @@ func TestEveryCutIsFound(t *testing.T) {
 			continue
 		case strings.HasSuffix(name, ".pdf"), name == "sox.wav", name == "bgzip.gz":
 			allowed = 1 // A last newline, padding, or an empty member.
+		case name == "exif.tiff":
+			allowed = 2 + 4 // Just before a directory, which a whole file may name and lack, or in the last one's empty link.
 		case name == "gnu.tar":
 			allowed = 265 - Telling + 1 // Before its signature, or between its two last blocks.
 		}
@@ -99,14 +105,19 @@ func TestJoinedFilesEndWithTheirLast(t *testing.T) {
 	}
 }
 
-func TestACompressedSceneNeedsItsTableOfFrames(t *testing.T) {
-	encoder, err := zstd.NewWriter(nil)
+// frameOf compresses as Blender does.
+func frameOf(t testing.TB, part string, more ...zstd.EOption) string {
+	encoder, err := zstd.NewWriter(nil, append([]zstd.EOption{zstd.WithEncoderConcurrency(1), zstd.WithEncoderCRC(false), zstd.WithSingleSegment(true)}, more...)...)
 	require.NoError(t, err)
-	scene := []byte(samples(t)["64.blend"])
-	frames := string(encoder.EncodeAll(scene[20:], encoder.EncodeAll(scene[:20], nil)))
-	require.Equal(t, Cut, check(t, frames).End)
-	require.Equal(t, Closed, check(t, frames+"\x5e\x2a\x4d\x18\x09"+zeros(8)+"\xb1\xea\x92\x8f").End)
-	require.Equal(t, Closed, check(t, string(encoder.EncodeAll(scene, nil))).End)
+	return string(encoder.EncodeAll([]byte(part), nil))
+}
+
+func TestAnArchiveOfScenesNeedsNoTableOfFrames(t *testing.T) {
+	scene := samples(t)["64.blend"]
+	checked := frameOf(t, scene, zstd.WithEncoderCRC(true))
+	for _, archive := range []string{frameOf(t, scene), checked, checked + checked, frameOf(t, "BLENDER is a program")} {
+		require.Equal(t, Closed, check(t, archive).End)
+	}
 }
 
 func TestOnlyAFixedExtentProvesASaveWhole(t *testing.T) {
@@ -169,10 +180,13 @@ func TestHostileFilesCostABoundedAmount(t *testing.T) {
 		"\x00\x00\x00\x08ftyp":                             "\x00\x00\x00\x08free",
 		"RIFF\x04\x00\x00\x00WAVE":                         "RIFF" + zeros(4),
 		"BLENDER-v300":                                     "DATA" + zeros(20),
-		"%PDF-1.7":                                         "\x00",
-		"PK\x03\x04":                                       "PK\x05\x06",
-		zstdStart + "\x00\x00":                             "\x08\x00\x00a",
-		lz4Start + "\x40\x40\x00":                          "\x01\x00\x00\x00a",
+		deflatedPSD(t, 8):                                  "\x78\x9c\x03\x00\x00\x00\x00\x01",
+		"":                                                 silentTar(t, 1)[:1536],
+		"II+\x00\x08\x00\x00\x00\x10" + zeros(11) + "\x01" + zeros(3): "\x69\x87\x10\x00\x01" + zeros(11) + "\x80" + zeros(3),
+		"%PDF-1.7":                "\x00",
+		"PK\x03\x04":              "PK\x05\x06",
+		zstdStart + "\x00\x00":    "\x08\x00\x00a",
+		lz4Start + "\x40\x40\x00": "\x01\x00\x00\x00a",
 	} {
 		source := &endless{head: head, pattern: strings.Repeat(pattern, pageSize)}
 		_, err := Check(source, 1<<40)
@@ -188,7 +202,7 @@ func TestGzipIsInflatedOnlySoFar(t *testing.T) {
 	require.NoError(t, w.Close())
 	require.Equal(t, Unknown, check(t, strings.Repeat(member.String(), maxInflated>>20+1)).End)
 	large := &endless{pattern: member.String()}
-	found, _ := Check(large, maxGzip+1)
+	found, _ := Check(large, maxDeflated+1)
 	require.Equal(t, Unknown, found.End)
 	require.EqualValues(t, pageSize, large.read)
 }
@@ -207,5 +221,8 @@ func FuzzCheck(f *testing.F) {
 		found := check(t, data) // A read outside the file would fail.
 		require.True(t, found.Format != "" || found.End == Unknown)
 		require.True(t, found.End == Closed || !found.ProvesWhole)
+		if !found.IsPutOff && len(data) < pageSize {
+			require.Equal(t, found, checkThoroughly(t, data))
+		}
 	})
 }

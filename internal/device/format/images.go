@@ -74,28 +74,3 @@ func endOfJPEG(f *file) End {
 	}
 	return Cut // As for a PNG.
 }
-
-func endOfPSD(f *file) End {
-	const header, raw, runLengths = 26, 0, 1
-	version := f.number(big, 4, 2) // The second has lengths twice as wide.
-	rows, rowSize := f.number(big, 12, 2)*f.number(big, 14, 4), (f.number(big, 18, 4)*f.number(big, 22, 2)+7)/8
-	if rows >= 1<<25 || rowSize >= 1<<25 {
-		return Unknown
-	}
-	at := int64(header)
-	for _, width := range []int64{4, 4, 4 * version} { // Colours, resources and layers.
-		at += width + f.number(big, at, width)
-	}
-	switch compression := f.number(big, at, 2); compression {
-	case raw:
-		return f.endsAt(at + 2 + rows*rowSize)
-	case runLengths:
-		width := 2 * version
-		end := at + 2 + rows*width
-		for row := int64(0); row < rows && end <= f.size && !f.stopped(); row++ {
-			end += f.number(big, at+2+row*width, width)
-		}
-		return f.endsAt(end)
-	}
-	return Unknown
-}

@@ -57,6 +57,8 @@ func endOfMovie(f *file) End {
 			if _, hasItems := b.find(f, "iloc"); hasItems {
 				hasIndex, awaitsSamples = true, !hasSamples && !hasData
 			}
+		case "mini": // A still picture in one box.
+			hasIndex = true
 		case "moof":
 			hasIndex, awaitsSamples, isOpen = true, true, true
 		case "mdat":

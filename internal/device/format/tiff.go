@@ -6,7 +6,8 @@ type tiff struct {
 	*file
 	order       binary.ByteOrder
 	word, count int64   // The widths of an offset, and of a directory's number of fields.
-	pending     []int64 // Directories.
+	pending     []int64 // Directories of pictures.
+	exif        []int64 // Those of Exif, which include GPS and interoperability.
 	end         int64   // Of the furthest thing that was named so far.
 }
 
@@ -29,23 +30,45 @@ func endOfTIFF(f *file) End {
 		return f.cut()
 	}
 	for seen := map[int64]bool{0: true}; len(t.pending) > 0 && t.end <= f.size; t.pending = t.pending[1:] {
-		if len(seen)+len(t.pending) > maxDirectories {
+		if len(seen)+len(t.pending)+len(t.exif) > maxDirectories {
 			return Unknown
 		} else if at := t.pending[0]; !seen[at] {
 			seen[at] = true
-			t.readDirectory(at)
+			link := t.readDirectory(at)
+			t.end, t.pending = max(t.end, link+t.word), append(t.pending, t.number(t.order, link, t.word))
 		}
 	}
+	t.readExif()
+	t.readExif() // The directory for interoperability is named in another.
 	return f.endsAt(t.end)
 }
 
-func (t *tiff) readDirectory(at int64) {
+// readExif looks only for what explains the file's last bytes. Programs copy the place of Exif from another file
+// without its directory, so a whole file may name one in its pixels, or past its end.
+func (t *tiff) readExif() {
+	const alignment = 16
+	named, known := t.exif, t.end
+	if rest := t.size - known; rest <= 0 || rest < alignment && isZeros(t.at(known, rest)) {
+		return
+	}
+	t.exif = nil
+	for _, at := range named {
+		if at >= known && t.goesOn() {
+			link := t.readDirectory(at)
+			t.end = max(t.end, min(link+t.word, t.size)) // It leads nowhere, so it may be left out.
+		}
+	}
+}
+
+// readDirectory returns where its link to the next one is.
+func (t *tiff) readDirectory(at int64) (link int64) {
 	const stripOffsets, stripSizes, tileOffsets, tileSizes, subdirectories, maxSubdirectories = 273, 279, 324, 325, 330, 1024
+	const exif, gps, interoperability = 34665, 34853, 40965
 	var offsets, sizes, children tiffField
 	fieldSize := 4 + 2*t.word
-	next := at + t.count + t.number(t.order, at, t.count)*fieldSize
-	t.end = max(t.end, next+t.word)
-	for at += t.count; at < next && t.goesOn(); at += fieldSize {
+	link = at + t.count + t.number(t.order, at, t.count)*fieldSize
+	t.end = max(t.end, link)
+	for at += t.count; at < link && t.goesOn(); at += fieldSize {
 		switch field := t.readField(at); t.number(t.order, at, 2) {
 		case stripOffsets, tileOffsets:
 			offsets = field
@@ -53,9 +76,12 @@ func (t *tiff) readDirectory(at int64) {
 			sizes = field
 		case subdirectories:
 			children = field
+		case exif, gps, interoperability:
+			if field.count == 1 {
+				t.exif = append(t.exif, t.value(field, 0))
+			}
 		}
 	}
-	t.pending = append(t.pending, t.number(t.order, next, t.word))
 	for i := range min(children.count, maxSubdirectories) {
 		t.pending = append(t.pending, t.value(children, i))
 	}
@@ -68,6 +94,7 @@ func (t *tiff) readDirectory(at int64) {
 	if furthest > 0 {
 		t.end = max(t.end, furthest+t.value(sizes, last))
 	}
+	return link
 }
 
 func (t *tiff) goesOn() bool { return t.end <= t.size && !t.stopped() }
