@@ -16,13 +16,16 @@ type Recent struct {
 
 // Add counts bytes at a time no earlier than the last.
 func (r *Recent) Add(now time.Time, bytes int) {
-	r.sum, r.at = float64(r.Sum(now)+bytes), now
+	r.sum, r.at = r.remembered(now)+float64(bytes), now
 }
 
 // Sum returns what is still remembered.
-func (r *Recent) Sum(now time.Time) int {
+func (r *Recent) Sum(now time.Time) int { return int(r.remembered(now)) }
+
+// remembered keeps the fraction, or adding one at a time would never come to more than one.
+func (r *Recent) remembered(now time.Time) float64 {
 	if r.Span == 0 || r.sum == 0 {
 		return 0
 	}
-	return int(r.sum * math.Exp(-float64(now.Sub(r.at))/float64(r.Span)))
+	return r.sum * math.Exp(-float64(now.Sub(r.at))/float64(r.Span))
 }

@@ -85,7 +85,10 @@ func (s *Server) commitInTurn(ctx context.Context, c *session, turn *series.Memb
 			return err
 		}
 		missing := slices.Concat(found.missing, found.unread) // An upload asks about those a few at a time, and sends only what is lacking.
-		storedIn := time.Since(entered)
+		var storedIn, proposedIn time.Duration                // Zero with no content, and if it shares an earlier commit's proposal.
+		if len(e.inline) > 0 {
+			storedIn = time.Since(entered)
+		}
 		place.Expire(sharedHold)
 		turn.Stored(len(missing) > 0)
 		if err := ahead.finish(ctx, missing); err != nil {
@@ -100,7 +103,10 @@ func (s *Server) commitInTurn(ctx context.Context, c *session, turn *series.Memb
 				SentNs: request.SentNs, Ticket: request.Ticket,
 			}, func(ctx context.Context, commit *wire.ShardCommit) (*wire.ShardCommitReply, error) {
 				proposed := time.Now()
-				defer func() { s.metrics.waited("shard", time.Since(proposed)) }()
+				defer func() {
+					proposedIn = time.Since(proposed)
+					s.metrics.waited("shard", proposedIn)
+				}()
 				return s.proposeChecked(ctx, d, request, commit)
 			})
 		}
@@ -119,7 +125,7 @@ func (s *Server) commitInTurn(ctx context.Context, c *session, turn *series.Memb
 		}
 		if !answer.Reconfirm {
 			s.cache.spendReceipts(folder, d, e.receipted, e.unknown)
-			place.Commit(storedIn + time.Since(ready))
+			place.Commit(storedIn, proposedIn)
 			s.metrics.committed(len(request.Ops), time.Since(began))
 			reply.Outcomes, reply.Unlimited, reply.BrakeUsed = answer.Outcomes, answer.Unlimited, answer.GetBrake().GetUsed()
 			return nil

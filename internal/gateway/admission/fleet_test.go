@@ -117,7 +117,7 @@ func (f *fleet) save(folder, side int, isQuiet bool) {
 			f.committed[folder]++
 			f.deliver(own, folder, began, isQuiet)
 			f.deliver(other, folder, began, isQuiet)
-			own.line.Commit(f.now, here, stored+f.now.Sub(proposed))
+			own.line.Commit(f.now, here, stored, f.now.Sub(proposed))
 			other.line.Leave(f.now, there)
 		})
 	}
@@ -151,6 +151,10 @@ func (f *fleet) play(seconds, flooded int) {
 	}
 	offer(capacity/4, folders)
 	offer(10*capacity, flooded)
+	f.runUntil(end)
+}
+
+func (f *fleet) runUntil(end time.Time) {
 	for f.now.Before(end) {
 		next := heap.Pop(&f.events).(event)
 		f.now = next.at

@@ -18,7 +18,7 @@ const (
 
 	// memory is about how long what a key has taken counts against it.
 	memory = 3 * time.Second
-	// A key is busy for busyFor after its work has waited for busyAfter.
+	// A key is busy for busyFor after its work has waited for busyAfter, or until a commit has waited less.
 	busyAfter, busyFor = 100 * time.Millisecond, time.Second
 )
 
@@ -187,6 +187,8 @@ func (l *Line[K]) letIn(now time.Time) {
 		s.lightAt = now.Sub(l.epoch) + time.Duration(math.Log(float64(s.taken.Sum(now)))*float64(memory))
 		if now.Sub(t.since) > busyAfter {
 			s.waitedAt = now
+		} else if t.kind() == ownCommit {
+			s.waitedAt = time.Time{}
 		}
 		if t.OnTurn != nil {
 			t.OnTurn()
@@ -201,11 +203,11 @@ const commitBytes = 64 << 10
 // A quiet key therefore hardly waits, whatever it asks for, and busy ones get equal bytes.
 func (l *Line[K]) next(now time.Time, size int) (best *Ticket) {
 	for _, s := range l.queued {
-		t := s.first()
+		own := s.waiters[ownCommit]
+		t := s.first(len(own) > 0 && s.paused == 0 && l.fitsShard(now, own[0]))
 		switch {
 		case t == nil || s.held >= size/mostHeld || best != nil && !t.before(best):
 		case t.Rank == CatchingUp && l.catchingUp >= size/mostCatchingUp:
-		case t.Shard != nil && !l.fitsShard(now, t):
 		default:
 			best = t
 		}
@@ -224,10 +226,10 @@ func (s *share) waited(now time.Time) (longest time.Duration) {
 	return longest
 }
 
-// first returns nil if all that waits is paused.
-func (s *share) first() *Ticket {
+// first returns nil if only commits wait, and they may not go.
+func (s *share) first(mayCommit bool) *Ticket {
 	own, others := s.waiters[ownCommit], s.waiters[otherWork]
-	switch mayCommit := len(own) > 0 && s.paused == 0; {
+	switch {
 	case len(others) > 0 && (!mayCommit || s.last == ownCommit || others[0].Rank == Promised):
 		return others[0]
 	case mayCommit:

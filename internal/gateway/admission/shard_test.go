@@ -1,0 +1,66 @@
+package admission
+
+import (
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestAShardThatIsUnevenButHasNoQueueHoldsNoCommitBack(t *testing.T) {
+	f, random := newFleet(""), rand.New(rand.NewPCG(1, 2))
+	line, shard, end := &f.gateways[0].line, NewShard(), f.now.Add(time.Minute)
+	around := func(mean time.Duration) time.Duration { return time.Duration(random.ExpFloat64() * float64(mean)) }
+	var offer func()
+	var all, waited int
+	offer = func() {
+		commit := &Ticket{Work: Work{Shard: shard, Ops: 1}}
+		stored, proposed := 2*time.Millisecond+around(25*time.Millisecond), 3*time.Millisecond+around(25*time.Millisecond)
+		commit.OnTurn = func() { f.after(stored+proposed, func() { line.Commit(f.now, commit, stored, proposed) }) }
+		if line.Join(f.now, random.IntN(4), commit); !commit.Holds() {
+			waited++
+		}
+		all++
+		f.after(around(time.Second/400), offer)
+	}
+	offer()
+	f.runUntil(end)
+	require.Less(t, waited, all/100)
+}
+
+func TestAShardsQueueDoesNotGrowInALongOverload(t *testing.T) {
+	f := newFleet("shards")
+	line, shard, took := &f.gateways[0].line, NewShard(), time.Duration(0)
+	var offer func(folder int)
+	offer = func(folder int) {
+		commit := &Ticket{Work: Work{Shard: shard, Ops: 1}}
+		commit.OnTurn = func() {
+			began := f.now
+			f.serve(&f.shards[0], func() {
+				took = f.now.Sub(began)
+				line.Commit(f.now, commit, 0, took)
+				offer(folder)
+			})
+		}
+		line.Join(f.now, folder, commit)
+	}
+	for folder := range 200 {
+		offer(folder)
+	}
+	f.runUntil(f.now.Add(time.Minute))
+	require.Less(t, took, 150*time.Millisecond)
+}
+
+func TestAnotherGatewaysCommitWaitsForNoShardHere(t *testing.T) {
+	now, line, shard := time.Unix(1e9, 0), Line[int]{Limit: Deliveries()}, NewShard()
+	for range 20 {
+		line.Join(now, 0, &Ticket{Work: Work{Shard: shard, Ops: 1}})
+	}
+	require.Positive(t, line.State(now).Waiting)
+	for range 2 {
+		relayed := new(Ticket)
+		line.Join(now, 0, relayed)
+		require.True(t, relayed.Holds())
+	}
+}
