@@ -21,8 +21,17 @@ The last release freed both locks, so doubt now falls that way. For the same rea
 **Now exact.** A count cannot tell which descriptor went, nor follow one to a daemon. The rejection above was wrong for files: a mount that is detached without force
 still tells of each close. So [a keeper](../kept-connection.md) holds the connection. A client that takes it over puts the locks back under their handles. One that cannot asks the keeper, which first catches up with the kernel.
 
-**Left.** The count remains where no keeper saw the end: the guard was killed too, the client was of the fifth release, or it crashed before Linux 6.9, which cannot resend its requests.
-A hidden holder that then closes the file and opens one other looks just like one that did neither. Where the connection is not taken over, a hidden shell's `flock 9` on a directory is lost in a container.
+**Where no keeper saw the end,** because the guard was killed too or the client crashed before Linux 6.9, the count used to decide, and one more open descriptor let a second holder in.
+Now that this is rare, doubt falls the safe way: a hidden opener keeps its lock until it ends, asks again, or nothing uses the dead mount. That can cost time, and no longer a right answer.
+
+**A limit.** In those cases, and after a client of the fifth release, these two look the same, and both locks end:
+
+| A hidden program locks a file, starts a daemon and ends | The daemon |
+|---|---|
+| It hands on the descriptor | Has the lock |
+| It does not | Only has its working directory in the dead mount |
+
+Holding both would let any long-lived helper keep a lock for ever. Where the connection is not taken over, a hidden shell's `flock 9` on a directory is lost in a container.
 
 **Tests.** `TestALockOnADirectoryOutlastsTheClient`, `TestNobodyGetsALockedDirectoryAsTheClientStarts`, `TestALockOnAWholeFileOutlastsTheClient`, `TestAJobsLockEndsWithItThoughItsScriptGoesOn`,
-`TestAProgramTakesItsOwnLockAgainAfterARestart`, `TestADaemonKeepsItsLockThroughARestart` and `TestOtherDescriptorsDoNotBearOnALockAfterARestart`. The last two failed under `-as-user`.
+`TestAProgramTakesItsOwnLockAgainAfterARestart`, `TestADaemonKeepsItsLockThroughARestart` and `TestOtherDescriptorsDoNotBearOnALockAfterARestart`. The last two failed under `-as-user`, as did `TestALockOutlastsAClientThatIsKilledWithItsGuard`.

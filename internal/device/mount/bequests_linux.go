@@ -71,7 +71,7 @@ func (s *locks) hasEnded(b tether.Bequest, rival int) bool {
 		return err != nil
 	}
 	if fate == tether.Ended { // Unless it was by force, no hidden process has the file.
-		b.Opener.Descriptors = 0
+		b.Opener.Process = 0
 	}
 	return !deviceOf(b.On.Device).Outlives(deviceOf(s.device)) || !b.Opener.StillHas(b.On, rival)
 }

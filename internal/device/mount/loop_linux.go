@@ -243,9 +243,10 @@ func isSlow(header *fuse.InHeader) bool {
 
 // answer returns the reply, which is empty for a request that takes none.
 func (l *loop) answer(b buffer, size int, asked time.Time) []byte {
-	header := *(*fuse.InHeader)(unsafe.Pointer(&b.request()[0]))
+	request := (*fuse.InHeader)(unsafe.Pointer(&b.request()[0]))
+	header, fetches := *request, mayFetch(request) // That reads past the header.
 	reply := l.handle(b, size, asked)
-	if mayFetch(&header) && !l.adapter.fetchers.claim(header.Unique) {
+	if fetches && !l.adapter.fetchers.claim(header.Unique) {
 		l.dropAnswer(&header, reply)
 		return nil
 	}

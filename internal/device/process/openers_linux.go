@@ -23,15 +23,11 @@ func IsTraceable(thread uint32) bool {
 type Opener struct {
 	Process, Session int
 	Started          uint64
-	Descriptors      int64 // How many it has, which a hidden process shows too. Zero if that is unknown, as before Linux 6.2.
 }
 
 // OpenerOf describes a running process.
 func OpenerOf(process int) Opener {
 	o := Opener{Process: process, Started: statOf(process).started}
-	if listing, err := os.Stat(fmt.Sprintf("/proc/%d/fd", process)); err == nil {
-		o.Descriptors = listing.Size()
-	}
 	o.Session, _ = unix.Getsid(process)
 	return o
 }
@@ -43,16 +39,16 @@ func statOf(process int) threadStat {
 }
 
 // StillHas reports whether a descriptor of a file is seen in any process. A hidden opener is taken
-// to have it while it has as many descriptors as it had, unless it wants the file again.
+// to have it until it ends or wants the file again, since a lock that ends too soon lets two programs in.
 func (o Opener) StillHas(file File, wantedBy int) bool {
-	unchanged := wantedBy != o.Process && o.Descriptors > 0 && OpenerOf(o.Process) == o
+	presumed := wantedBy != o.Process && statOf(o.Process).started == o.Started
 	var others []int // Looked at last, since they are many.
 	all, _ := filepath.Glob("/proc/[0-9]*")
 	for _, directory := range all {
 		id, _ := strconv.Atoi(strings.TrimPrefix(directory, "/proc/"))
 		if session, _ := unix.Getsid(id); session != o.Session && id != o.Process {
 			others = append(others, id)
-		} else if has, sure := HasOpen(uint32(id), file); has || !sure && id == o.Process && unchanged {
+		} else if has, sure := HasOpen(uint32(id), file); has || !sure && id == o.Process && presumed {
 			return true
 		}
 	}

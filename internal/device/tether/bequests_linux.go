@@ -20,6 +20,7 @@ type Bequest struct {
 }
 
 const (
+	// The field after the session is unused. A client that is upgraded finds the sixth release's names, which have it.
 	bequestName = "lock-%x-%x-%t-%d-%x-%x-%d-%d-%d-%d-%x-%x-%x-%d-%t"
 	// leastFields end with the session, as the fifth release's names do.
 	leastFields = 7
@@ -28,7 +29,7 @@ const (
 // Name returns the name of its file.
 func (b Bequest) Name() string {
 	return fmt.Sprintf(bequestName, b.File, b.Owner.ID, b.Owner.Flock, b.Mode, b.On.Device, b.On.Inode,
-		b.Opener.Session, b.Opener.Descriptors, b.Opener.Process, b.Opener.Started, b.Connection, b.Node, b.Handle, b.Process, b.MayDesert)
+		b.Opener.Session, 0, b.Opener.Process, b.Opener.Started, b.Connection, b.Node, b.Handle, b.Process, b.MayDesert)
 }
 
 // Bequests returns those in a device's shared memory.
@@ -37,7 +38,7 @@ func Bequests(memory string) (found []Bequest) {
 	for _, item := range items {
 		b := Bequest{Lock: filelock.Lock{Last: math.MaxInt64}}
 		if n, _ := fmt.Sscanf(item.Name(), bequestName, &b.File, &b.Owner.ID, &b.Owner.Flock, &b.Mode, &b.On.Device, &b.On.Inode,
-			&b.Opener.Session, &b.Opener.Descriptors, &b.Opener.Process, &b.Opener.Started, &b.Connection, &b.Node, &b.Handle, &b.Process, &b.MayDesert); n < leastFields {
+			&b.Opener.Session, new(int), &b.Opener.Process, &b.Opener.Started, &b.Connection, &b.Node, &b.Handle, &b.Process, &b.MayDesert); n < leastFields {
 			continue
 		}
 		if item.Name() != b.Name() {

@@ -83,10 +83,10 @@ func (a *arena) reserve(size int) error {
 
 func (a *arena) at(s slot) *record { return (*record)(unsafe.Pointer(&a.memory[int(s)*unit])) }
 
-// survey finds the spare slots and the end, and yields the rest.
+// survey finds the spare slots and the end, and yields the rest. It stops at a record that overruns its room.
 func (a *arena) survey() iter.Seq[slot] {
 	return func(yield func(slot) bool) {
-		for int(a.end)*unit < a.size && a.at(a.end).units > 0 {
+		for a.goesOn() && a.fits(a.end) {
 			s := a.end
 			if a.end += slot(a.at(s).units); a.at(s).kind == free {
 				a.release(s)
@@ -95,6 +95,13 @@ func (a *arena) survey() iter.Seq[slot] {
 			}
 		}
 	}
+}
+
+func (a *arena) goesOn() bool { return int(a.end)*unit < a.size && a.at(a.end).units > 0 }
+
+func (a *arena) fits(s slot) bool {
+	room := int(a.at(s).units) * unit
+	return int(s)*unit+room <= a.size && int(unsafe.Sizeof(record{}))+int(a.at(s).length) <= room
 }
 
 func (a *arena) store(r record, name string) (s slot, stored bool) {

@@ -20,7 +20,7 @@ type Header struct {
 	Patience time.Duration
 	// Seamless says that the last client stopped in good order, and that no request has been refused since.
 	Seamless bool
-	// Incomplete says that a record found no room.
+	// Incomplete says that a record found no room, or is damaged.
 	Incomplete bool
 	Init       [128]byte // The kernel's first request, which it never repeats.
 }
@@ -94,6 +94,9 @@ func load(a arena) *Ledger {
 			l.release(twin)
 		}
 		l.names[vfs.Node(r.number)] = s
+	}
+	if l.goesOn() {
+		l.Incomplete = true
 	}
 	return l
 }
