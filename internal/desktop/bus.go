@@ -111,16 +111,18 @@ func (n *notifier) show(ctx context.Context, notice Notice) (err error) {
 	for _, button := range notice.Buttons() {
 		actions = append(actions, button.Label, button.Label)
 	}
-	n.ids[notice.Kind], err = n.post(ctx, n.ids[notice.Kind], notice.Summary(), notice.Body(), actions)
+	n.ids[notice.Kind], err = n.post(ctx, n.ids[notice.Kind], notice.Summary(), notice.Body, actions)
 	return err
 }
 
 // post shows text that stays until it is dismissed.
-func (n *notifier) post(ctx context.Context, replaces uint32, summary, body string, actions []string) (id uint32, _ error) {
+func (n *notifier) post(ctx context.Context, replaces uint32, summary string, bodyFor func(hasButtons bool) string, actions []string) (id uint32, _ error) {
 	var can []string
 	if err := n.daemon.CallWithContext(ctx, service+".GetCapabilities", 0).Store(&can); err != nil {
 		return 0, err
-	} else if slices.Contains(can, "body-markup") {
+	}
+	body := bodyFor(slices.Contains(can, "actions"))
+	if slices.Contains(can, "body-markup") {
 		body = markup.Replace(body)
 	}
 	call := n.daemon.CallWithContext(ctx, service+".Notify", 0, "Vouch", replaces, "dialog-warning", summary, body, actions, map[string]dbus.Variant{}, int32(0))
@@ -174,7 +176,8 @@ func (n *notifier) press(ctx context.Context, board Board, kind report.Kind, but
 		if kind == report.Unavailable { // Offline a pin stands, though its command fails.
 			summary = fmt.Sprintf("%q has not finished", button.Label)
 		}
-		if _, err := n.post(ctx, 0, summary, fmt.Sprintf("%.*s", longest, failure), []string{}); err != nil {
+		body := func(bool) string { return fmt.Sprintf("%.*s", longest, failure) }
+		if _, err := n.post(ctx, 0, summary, body, []string{}); err != nil {
 			n.log.Warn("a button did not work", "error", failure)
 		}
 	}

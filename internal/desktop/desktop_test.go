@@ -24,7 +24,7 @@ func TestAThousandFilesMakeOneNotice(t *testing.T) {
 	notices := board.Update(held(1000), time.Time{})
 	require.Len(t, notices, 1)
 	require.Equal(t, "1,000 files are held on this device", notices[0].Summary())
-	require.Equal(t, "shared/0\nshared/1\nshared/2\nand 997 more", notices[0].Body())
+	require.Equal(t, "shared/0\nshared/1\nshared/2\nand 997 more", notices[0].Body(true))
 	require.Len(t, slices.Concat(notices[0].Buttons()[0].Commands("/m", notices[0].Problems)...), 1000+10)
 	require.Empty(t, board.Update(held(1000), time.Time{}))
 }
@@ -68,4 +68,11 @@ func TestASaveWithNothingBeforeItCannotBeUndone(t *testing.T) {
 	require.Len(t, notice.Buttons(), 1)
 	notice.Problems = append(notice.Problems, report.Problem{Path: "shared/old", Before: "ab12"})
 	require.Equal(t, [][]string{{"restore", "--revision", "ab12", "/m/shared/old"}}, notice.Buttons()[1].Commands("/m", notice.Problems))
+}
+
+func TestANoticeKeepsItsCommandsUnlessButtonsStandForThem(t *testing.T) {
+	problems := held(1)
+	problems[0].Message = "It waits. Run `vouch accept`"
+	require.NotContains(t, desktop.Notice{Kind: report.Held, Problems: problems}.Body(true), "vouch accept")
+	require.Contains(t, desktop.Notice{Kind: report.Held, Problems: problems}.Body(false), "vouch accept")
 }

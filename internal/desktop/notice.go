@@ -60,14 +60,16 @@ func (n Notice) Summary() string {
 	return fmt.Sprintf(wording[n.Kind].many, humanize.Comma(int64(len(n.Problems))))
 }
 
-// Body is plain text.
-func (n Notice) Body() string {
+// Body is plain text, for a desktop that shows buttons or for one that does not.
+func (n Notice) Body(hasButtons bool) string {
 	var lines []string
 	for _, p := range n.Problems[:min(len(n.Problems), namedFiles)] {
 		lines = append(lines, cliutil.Text(p.Path))
 	}
 	if more := len(n.Problems) - namedFiles; more > 0 {
 		lines = append(lines, "and "+humanize.Comma(int64(more))+" more")
+	} else if len(n.Problems) == 1 && !hasButtons {
+		lines = append(lines, cliutil.Text(n.Problems[0].Message))
 	} else if len(n.Problems) == 1 {
 		lines = append(lines, cliutil.Text(withoutCommands(n.Problems[0].Message)))
 	}

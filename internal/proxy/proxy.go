@@ -7,12 +7,14 @@ import (
 	"context"
 	"crypto/tls"
 	"encoding/base64"
+	"errors"
 	"fmt"
 	"io"
 	"net"
 	"net/textproto"
 	"net/url"
 	"os"
+	"regexp"
 	"strings"
 	"time"
 
@@ -47,7 +49,10 @@ func Dial(ctx context.Context, direct Network, address string) (net.Conn, error)
 
 // choose returns nil if the address needs no proxy. Its errors leave out the variable's text, which may hold a password.
 func choose(getenv func(string) string, address string) (*url.URL, error) {
-	config := httpproxy.Config{HTTPSProxy: cmp.Or(getenv("HTTPS_PROXY"), getenv("https_proxy"), getenv("ALL_PROXY"), getenv("all_proxy"))}
+	named, err := normalize(cmp.Or(getenv("HTTPS_PROXY"), getenv("https_proxy"), getenv("ALL_PROXY"), getenv("all_proxy")))
+	if err != nil {
+		return nil, err
+	}
 	exempt, target := cmp.Or(getenv("NO_PROXY"), getenv("no_proxy")), &url.URL{Scheme: "https", Host: address}
 	// The library exempts this machine, but a proxy that runs here means the same by it.
 	isHere := isLoopback(target.Hostname())
@@ -59,7 +64,7 @@ func choose(getenv func(string) string, address string) (*url.URL, error) {
 			}
 		}
 	}
-	config.NoProxy = exempt
+	config := httpproxy.Config{HTTPSProxy: named, NoProxy: exempt}
 	switch proxy, _ := config.ProxyFunc()(target); { // It fails only in a CGI script.
 	case proxy == nil, isHere && !isLoopback(proxy.Hostname()):
 		return nil, nil
@@ -68,6 +73,28 @@ func choose(getenv func(string) string, address string) (*url.URL, error) {
 	default:
 		return proxy, nil
 	}
+}
+
+var addressParts = regexp.MustCompile(`(?s)^(\w+://)?(?:([^:]*)(?::(.*))?@)?([^@]*)$`)
+
+// normalize takes all before the last @ for credentials, escaped or not. The library would find a host in a password with a bare / or #.
+func normalize(text string) (string, error) {
+	if text == "" {
+		return "", nil
+	}
+	parts := addressParts.FindStringSubmatch(text) // Any text matches.
+	proxy, err := url.Parse(cmp.Or(parts[1], "http://") + parts[4])
+	if err != nil || proxy.Host == "" {
+		return "", errors.New("the proxy is not an address such as http://user:password@host:3128")
+	} else if strings.Contains(text, "@") {
+		proxy.User = url.UserPassword(unescaped(parts[2]), unescaped(parts[3]))
+	}
+	return proxy.String(), nil
+}
+
+func unescaped(text string) string {
+	plain, _ := url.PathUnescape(text)
+	return cmp.Or(plain, text)
 }
 
 func isLoopback(host string) bool { return host == "localhost" || net.ParseIP(host).IsLoopback() }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"net"
 	"net/http"
 	"net/url"
@@ -85,18 +86,32 @@ func (p provider) identify(ctx context.Context, tokens *oauth2.Token, nonce stri
 	case (len(token.Audience) > 1 || claims["azp"] != nil) && claims["azp"] != p.ClientId:
 		return person{}, errors.New("the token has another party among its audience, and was not made for this one")
 	}
-	claim := cmp.Or(p.UserClaim, DefaultClaim)
-	if claims[claim] == nil && p.found.UserInfoEndpoint() != "" { // By the standard, an ID token need not have it.
+	// By the standard, an ID token need have neither the name nor whether its address is verified.
+	isPartial := claims[cmp.Or(p.UserClaim, DefaultClaim)] == nil || claims["email"] != nil && claims["email_verified"] == nil
+	if isPartial && p.found.UserInfoEndpoint() != "" {
+		var more map[string]any
 		info, err := p.found.UserInfo(ctx, oauth2.StaticTokenSource(tokens))
 		if err != nil {
 			return person{}, err
 		} else if info.Subject != token.Subject {
 			return person{}, errors.New("the provider described another subject than the token's")
-		} else if err := info.Claims(&claims); err != nil {
+		} else if err := info.Claims(&more); err != nil {
 			return person{}, err
 		}
+		addClaims(claims, more)
 	}
 	who, err := personIn(claims, p.UserClaim)
 	who.account = &wire.Account{Issuer: p.Issuer, ClientId: p.ClientId, Subject: token.Subject}
 	return who, err
+}
+
+// addClaims takes an address and its verification from one source, so that neither vouches for the other's.
+func addClaims(claims, more map[string]any) {
+	source := claims
+	if more["email"] != nil {
+		source = more
+	}
+	verified := source["email_verified"]
+	maps.Copy(claims, more)
+	claims["email_verified"] = verified
 }

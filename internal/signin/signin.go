@@ -28,6 +28,8 @@ const (
 	CallbackPath = "/signin/callback"
 	// Patience is how long a person has to sign in.
 	Patience = 10 * time.Minute
+	// longestCookie is what RFC 6265 has every browser keep.
+	longestCookie = 4096
 )
 
 // ErrNoProvider is the answer of a cluster that has none.
@@ -111,6 +113,7 @@ func cookieFor(r *http.Request, state string) *http.Cookie {
 }
 
 // Begin sends the browser to the provider. The purpose's Outcome follows.
+// Only a return address can make a note too long for a cookie, and the front page's then stands for it.
 func (g *Gate) Begin(w http.ResponseWriter, r *http.Request, purpose, note string) {
 	if err := g.begin(w, r, attempt{purpose, note, rand.Text(), oauth2.GenerateVerifier(), time.Now().Add(Patience)}); err != nil {
 		g.purposes[purpose](w, r, note, nil, err)
@@ -128,10 +131,14 @@ func (g *Gate) begin(w http.ResponseWriter, r *http.Request, a attempt) error {
 	}
 	state := rand.Text()
 	cookie := cookieFor(r, state)
-	if cookie.Value, err = Seal(settings.SealKey, cookie.Name, a); err != nil {
+	cookie.MaxAge = int(Patience.Seconds())
+	if cookie.Value, err = Seal(settings.SealKey, cookie.Name, a); len(cookie.String()) > longestCookie {
+		a.Note = "/"
+		cookie.Value, err = Seal(settings.SealKey, cookie.Name, a)
+	}
+	if err != nil {
 		return err
 	}
-	cookie.MaxAge = int(Patience.Seconds())
 	http.SetCookie(w, cookie)
 	http.Redirect(w, r, p.client(callbackOf(r)).AuthCodeURL(state, oidc.Nonce(a.Nonce), oauth2.S256ChallengeOption(a.Verifier)), http.StatusSeeOther)
 	return nil

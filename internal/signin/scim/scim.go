@@ -72,7 +72,7 @@ func New(admin *cluster.Admin, gate *signin.Gate) http.Handler {
 	}
 	server, _ := scim.NewServer(args) // It fails only without arguments.
 	mux := http.NewServeMux()
-	mux.Handle("/", server)
+	mux.Handle("/", capitalizing(server))
 	for _, d := range directories(admin) {
 		mux.Handle("PATCH "+d.endpoint()+"/{id}", d.simplifying(server))
 	}
