@@ -10,3 +10,6 @@ func Claimed(file uint64, id []byte, content *Content) *Revision {
 	sum := Sum(slices.Concat(content.GetHashes(), content.GetLinkTarget()))
 	return &Revision{Id: id, File: file, ContentId: sum[:]}
 }
+
+// MaxRereadBytes is how much one HeadsRequest may have the servers read.
+const MaxRereadBytes = 16 * BlockSize

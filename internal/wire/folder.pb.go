@@ -77,7 +77,8 @@ func (Proof_Standing) EnumDescriptor() ([]byte, []int) {
 type HeadsRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Folders       []uint64               `protobuf:"varint,1,rep,packed,name=folders,proto3" json:"folders,omitempty"`
-	Blocks        []byte                 `protobuf:"bytes,2,opt,name=blocks,proto3" json:"blocks,omitempty"` // Hashes in the only folder, for a gateway to look for. One of an earlier release misses none.
+	Blocks        []byte                 `protobuf:"bytes,2,opt,name=blocks,proto3" json:"blocks,omitempty"`  // Hashes in the only folder, for a gateway to look for. One of an earlier release misses none.
+	Reread        bool                   `protobuf:"varint,3,opt,name=reread,proto3" json:"reread,omitempty"` // The servers are to read those blocks, which come to at most MaxRereadBytes. The sixth release only looks them up.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -124,6 +125,13 @@ func (x *HeadsRequest) GetBlocks() []byte {
 		return x.Blocks
 	}
 	return nil
+}
+
+func (x *HeadsRequest) GetReread() bool {
+	if x != nil {
+		return x.Reread
+	}
+	return false
 }
 
 type HeadsReply struct {
@@ -1128,10 +1136,11 @@ var File_folder_proto protoreflect.FileDescriptor
 
 const file_folder_proto_rawDesc = "" +
 	"\n" +
-	"\ffolder.proto\x12\x05vouch\x1a\vmodel.proto\x1a\vlocks.proto\"@\n" +
+	"\ffolder.proto\x12\x05vouch\x1a\vmodel.proto\x1a\vlocks.proto\"X\n" +
 	"\fHeadsRequest\x12\x18\n" +
 	"\afolders\x18\x01 \x03(\x04R\afolders\x12\x16\n" +
-	"\x06blocks\x18\x02 \x01(\fR\x06blocks\"\xcd\x01\n" +
+	"\x06blocks\x18\x02 \x01(\fR\x06blocks\x12\x16\n" +
+	"\x06reread\x18\x03 \x01(\bR\x06reread\"\xcd\x01\n" +
 	"\n" +
 	"HeadsReply\x12#\n" +
 	"\x05heads\x18\x01 \x03(\v2\r.vouch.CursorR\x05heads\x122\n" +

@@ -26,6 +26,7 @@ func (m *HeadsRequest) CloneVT() *HeadsRequest {
 		return (*HeadsRequest)(nil)
 	}
 	r := new(HeadsRequest)
+	r.Reread = m.Reread
 	if rhs := m.Folders; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -488,6 +489,9 @@ func (this *HeadsRequest) EqualVT(that *HeadsRequest) bool {
 		}
 	}
 	if string(this.Blocks) != string(that.Blocks) {
+		return false
+	}
+	if this.Reread != that.Reread {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1139,6 +1143,16 @@ func (m *HeadsRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Reread {
+		i--
+		if m.Reread {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x18
 	}
 	if len(m.Blocks) > 0 {
 		i -= len(m.Blocks)
@@ -2190,6 +2204,9 @@ func (m *HeadsRequest) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.Reread {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2734,6 +2751,26 @@ func (m *HeadsRequest) UnmarshalVT(dAtA []byte) error {
 				m.Blocks = []byte{}
 			}
 			iNdEx = postIndex
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Reread", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Reread = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5539,6 +5576,26 @@ func (m *HeadsRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Blocks = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Reread", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Reread = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

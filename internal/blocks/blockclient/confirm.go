@@ -44,6 +44,11 @@ func (c *Client) Present(ctx context.Context, folder, epoch uint64, hashes []wir
 	return c.probe(ctx, folder, hashes, inquiry{stamp: epoch, epoch: epoch})
 }
 
+// Sound is Present with an epoch of zero, but has the servers read each block. They then mend the bad copies that they meet.
+func (c *Client) Sound(ctx context.Context, folder uint64, hashes []wire.Hash) (missing []wire.Hash, err error) {
+	return c.probe(ctx, folder, hashes, inquiry{depth: wire.ProbeRequest_REREAD})
+}
+
 // Inherited is Present for blocks that a retained revision names, and which so need no stamp.
 func (c *Client) Inherited(ctx context.Context, folder, epoch uint64, hashes []wire.Hash) (missing []wire.Hash, err error) {
 	return c.probe(ctx, folder, hashes, inquiry{epoch: epoch})

@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"vouch/internal/device/search"
 	"vouch/internal/sim/faultdisk"
 	"vouch/internal/wire"
 )
@@ -101,5 +102,22 @@ func TestWaitDoesNotWaitForALostDatabaseThatItsJournalHolds(t *testing.T) {
 			time.Sleep(time.Minute)
 		}
 		require.Equal(t, 1, a.Status().Quarantined)
+	})
+}
+
+func TestNoSearchStandsForABlockThatAMemberMayHave(t *testing.T) {
+	inBubble(t, func(t *testing.T, s *servers) {
+		a := s.join("a")
+		a.write("doc", "shared")
+		a.wait()
+		rationer := search.New(a)
+		find := func(text string) error {
+			hash := wire.Sum([]byte(text))
+			rationer.NoteMissing(hash)
+			_, err := rationer.Block(t.Context(), &wire.GetBlockRequest{Folder: folderID, Hash: hash[:]})
+			return err
+		}
+		require.Error(t, find("never sent"))
+		require.NoError(t, find("shared"))
 	})
 }

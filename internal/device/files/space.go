@@ -68,7 +68,7 @@ func (v forSpace) SetKeep(k tree.Key, keep entry.Keep) {
 }
 
 func (v forSpace) Lacking(folder uint64, blocks []wire.Hash) ([]wire.Hash, error) {
-	reply, err := v.c.cfg.Remote.Heads(v.c.ctx, &wire.HeadsRequest{Folders: []uint64{folder}, Blocks: wire.JoinHashes(blocks)})
+	reply, err := v.c.cfg.Remote.Heads(v.c.ctx, &wire.HeadsRequest{Folders: []uint64{folder}, Blocks: wire.JoinHashes(blocks), Reread: true})
 	if err != nil {
 		return nil, restores.ErrUnconfirmed
 	}

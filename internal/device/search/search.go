@@ -3,11 +3,13 @@
 // Before a damaged save is given up, every server and member is searched for its block.
 // Gateways ration that, and a lost disk can take thousands of unsent saves. But the servers
 // have just called such a block missing, so all that a search adds is that each one answers.
-// One search therefore stands for those that follow it closely.
+// One search therefore stands for those that follow it closely, but not for a block that some revision names, which a member may have.
 package search
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"sync"
 	"time"
 
@@ -20,11 +22,15 @@ const (
 	missingLasts = time.Minute
 )
 
-var errNowhere = rpc.Errorf(rpc.NotFound, "no server has this block")
+var (
+	errNowhere    = rpc.Errorf(rpc.NotFound, "no server has this block")
+	errPassedOver = errors.New("a search has just found nothing")
+)
 
 // Servers are asked for blocks.
 type Servers interface {
 	Block(ctx context.Context, request *wire.GetBlockRequest) (*wire.Block, error)
+	History(ctx context.Context, request *wire.HistoryRequest) (*wire.HistoryReply, error)
 }
 
 // Rationer stands before them.
@@ -69,6 +75,18 @@ func (s *Rationer) Block(ctx context.Context, request *wire.GetBlockRequest) (*w
 	if !s.isMissing(wire.Hash(request.Hash)) {
 		return s.servers.Block(ctx, request)
 	}
+	block, err := s.inTurn(ctx, request)
+	if !errors.Is(err, errPassedOver) {
+		return block, err
+	}
+	naming, err := s.servers.History(ctx, &wire.HistoryRequest{Folder: request.Folder, Sought: [][]byte{request.Hash}, Last: 1})
+	if len(naming.GetRevisions()) == 0 {
+		return nil, cmp.Or[error](err, errNowhere)
+	}
+	return s.servers.Block(ctx, request)
+}
+
+func (s *Rationer) inTurn(ctx context.Context, request *wire.GetBlockRequest) (*wire.Block, error) {
 	select {
 	case s.turn <- struct{}{}:
 		defer func() { <-s.turn }()
@@ -76,7 +94,7 @@ func (s *Rationer) Block(ctx context.Context, request *wire.GetBlockRequest) (*w
 		return nil, ctx.Err()
 	}
 	if time.Since(s.fruitless) < searchLasts {
-		return nil, errNowhere
+		return nil, errPassedOver
 	}
 	block, err := s.servers.Block(ctx, request)
 	if rpc.CodeOf(err) == rpc.NotFound {

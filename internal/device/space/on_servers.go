@@ -1,8 +1,8 @@
 package space
 
 import (
+	"iter"
 	"maps"
-	"slices"
 
 	"vouch/internal/device/content"
 	"vouch/internal/device/entry"
@@ -10,10 +10,23 @@ import (
 	"vouch/internal/wire"
 )
 
-// The servers may have a revision and lack its blocks, as after a restore from a damaged backup.
-// Members' copies are then the last, so a whole file is evicted only once its blocks have been found there.
+// The servers may have a revision and lack its blocks, as after a restore from a damaged backup, or rot.
+// Members' copies are then the last, so a whole file is evicted only once its blocks have been read there.
 
 const blocksAsked = 1024
+
+// questions shares blocks, with their lengths, among requests that the servers can each read in good time.
+func questions(blocks iter.Seq[wire.Hash], lengths map[wire.Hash]int) (all [][]wire.Hash) {
+	room := 0
+	for hash := range blocks {
+		cost := max(lengths[hash], wire.MaxRereadBytes/blocksAsked)
+		if cost > room {
+			all, room = append(all, nil), wire.MaxRereadBytes
+		}
+		all[len(all)-1], room = append(all[len(all)-1], hash), room-cost
+	}
+	return all
+}
 
 // onServers is the content that some whole files had when the servers were seen to have it.
 type onServers struct {
@@ -33,6 +46,7 @@ func (s *Keeper) findOnServers(keys []tree.Key) (onServers, error) {
 			there.contents[k] = e.Saved.Content
 		}
 	})
+	lengths := map[wire.Hash]int{}
 	for k, saved := range there.contents {
 		if wanted[k.Folder.Id] == nil {
 			wanted[k.Folder.Id] = map[wire.Hash][]tree.Key{}
@@ -40,12 +54,13 @@ func (s *Keeper) findOnServers(keys []tree.Key) (onServers, error) {
 		for block, hash := range wire.SplitHashes(saved.Hashes) {
 			if !content.IsHole(saved, block) {
 				wanted[k.Folder.Id][hash] = append(wanted[k.Folder.Id][hash], k)
+				lengths[hash] = saved.BlockLength(block)
 			}
 		}
 	}
 	asked := len(there.contents)
 	for folder, users := range wanted {
-		for hashes := range slices.Chunk(slices.Collect(maps.Keys(users)), blocksAsked) {
+		for _, hashes := range questions(maps.Keys(users), lengths) {
 			lacking, err := s.core.Lacking(folder, hashes)
 			if err != nil {
 				return onServers{}, err

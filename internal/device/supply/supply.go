@@ -34,6 +34,7 @@ type Core interface {
 // Remote is the servers. They may be a fetch.Parts too.
 type Remote interface {
 	Block(ctx context.Context, request *wire.GetBlockRequest) (*wire.Block, error)
+	History(ctx context.Context, request *wire.HistoryRequest) (*wire.HistoryReply, error)
 }
 
 // Supply is every source of a device's blocks.
