@@ -12,7 +12,8 @@ of a database with its journal. An item whose folder the device does not have ne
 
 The same mistake was one level down: a purge took every item at a path that its file had ever had, even that of another file which lives on. Those now stay.
 
-Older items get their folder at the first start, before any rename is heard: by the id of their file if the device knows it, or else by name, if that folder was here before the item.
+Older items get their folder at the first start, before any rename is heard: by the id of their file if the device knows it, or else by name, if that folder had the name before the item.
+At first I asked only that it was here before. A tester gave the name to an older folder. The time of the label under `STATE/folders` tells that.
 Pins, plain copies and the notes of unsent work went by id already.
 
 **Cost.** Each start reads every item's description.

@@ -40,6 +40,7 @@ type List struct {
 	History    func(context.Context, *wire.HistoryRequest) (*wire.HistoryReply, error)
 
 	waiting      []*Errand
+	spared       map[uint64]*entry.Aside
 	failure      error
 	inBackground bool
 	running      clock.Mutex // Taken before the core's lock.

@@ -69,6 +69,8 @@ func (c *Core) Removable(path string) (err error) {
 			err = fmt.Errorf("%s: %w. Close it first", path, errBeingWritten)
 		} else if e.Draft != nil || c.journals.IsHeld(e.view()) {
 			err = fmt.Errorf("%s is held. Run `vouch accept` or `vouch discard` on it first", path)
+		} else {
+			c.errands.Spare(e.inode(), path)
 		}
 	})
 	return err

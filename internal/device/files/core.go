@@ -155,7 +155,7 @@ func Open(cfg Config) (*Core, error) {
 	if condition == index.Sound && !c.index.Flush() { // A torn index takes no changes until it is written anew, and lookups would fail.
 		_ = c.syncIndex() // The first round tries again.
 	}
-	c.errands.MigrateQuarantine(c.cfg.Logger)
+	c.errands.MigrateQuarantine(c.mirror.NamedSince, c.cfg.Logger)
 	c.opened = time.Now()
 	if c.rounds.MayLack() {
 		c.background.Go(c.rounds.FindLacking)

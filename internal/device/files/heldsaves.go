@@ -58,6 +58,8 @@ func (c *Core) dropWork(n *node) {
 	aside := c.errands.Promised(n.work.Id)
 	if aside == nil && n.work.HasSaves() && n.orphan == nil {
 		aside = c.asideOf(c.entryOf(n))
+	} else if aside == nil && n.orphan != nil {
+		aside = c.errands.Spared(n.inode)
 	}
 	if draft := c.endWork(n); aside == nil {
 		draft.Discard()

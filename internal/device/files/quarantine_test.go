@@ -2,6 +2,7 @@ package files_test
 
 import (
 	"encoding/json"
+	"fmt"
 	"io"
 	"os"
 	"testing"
@@ -135,4 +136,53 @@ func TestRotInQuarantineShows(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestAnItemOfTheSixthReleaseDoesNotGoToAnOlderFolderThatTookItsName(t *testing.T) {
+	inBubble(t, func(t *testing.T, s *servers) {
+		a := s.join("a")
+		a.disconnect()
+		a.SetFolders([]*wire.Grant{
+			{Folder: &wire.Folder{Id: folderID, Name: "shared"}, Permission: wire.Permission_WRITE},
+			{Folder: &wire.Folder{Id: laterFolder, Name: "next"}, Permission: wire.Permission_WRITE},
+		})
+		time.Sleep(time.Minute)
+		a.open("new", overwrite).write("half").die()
+		time.Sleep(time.Minute)
+		require.NoError(t, a.Discard("shared/new"))
+		time.Sleep(time.Minute)
+		a.describeAsSixthRelease()
+		a.passNameOn()
+		a.stop()
+		a.start()
+		require.True(t, a.items()[0].Homeless)
+	})
+}
+
+func TestWhatIsWrittenJustAsAConflictIsResolvedIsKept(t *testing.T) {
+	inBubble(t, func(t *testing.T, s *servers) {
+		a := s.join("a")
+		a.write("doc", "one")
+		a.write("copy", "other")
+		a.wait()
+		require.NoError(t, a.Removable("shared/doc"))
+		late := a.open("doc", os.O_WRONLY).seek(3)
+		a.rename("copy", "doc")
+		late.write(" two").sync().close()
+		time.Sleep(time.Minute)
+		require.Equal(t, tree{"doc": "one two"}, a.keptAside())
+	})
+}
+
+func TestStatusNamesAFolderThatWasLostWithTheIndex(t *testing.T) {
+	inBubble(t, func(t *testing.T, s *servers) {
+		a := s.join("a")
+		a.write("doc", "one")
+		a.wait()
+		time.Sleep(time.Minute)
+		a.loseIndex()
+		a.start()
+		a.SetFolders([]*wire.Grant{{Folder: &wire.Folder{Id: laterFolder, Name: "other"}, Permission: wire.Permission_WRITE}})
+		require.Contains(t, fmt.Sprint(a.Status().Problems), "files/shared: copy out")
+	})
 }

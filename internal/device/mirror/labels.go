@@ -1,9 +1,10 @@
 package mirror
 
 import (
+	"cmp"
 	"path"
-	"slices"
 	"strconv"
+	"time"
 
 	"vouch/internal/device/tree"
 	"vouch/internal/disk"
@@ -68,23 +69,38 @@ func (m *Mirror) moveMisnamed(names map[uint64]string, target func(id uint64) st
 	}
 }
 
-// HasForgotten reports whether files/ has anything of a folder that the index does not know. The core is not locked.
+// NamedSince reports a folder that may have taken its name from another after some time.
+func (m *Mirror) NamedSince(f *tree.Folder, at time.Time) bool {
+	label, err := m.disk.Lstat(path.Join(labelDir, f.Name))
+	return f.AddedNs > at.UnixNano() || len(m.core.Folders()) > 1 && err == nil && label.ModTime().After(at)
+}
+
+// HasForgotten reports whether Forgotten has any.
 func (m *Mirror) HasForgotten() (bool, error) {
+	names, err := m.Forgotten()
+	return len(names) > 0, err
+}
+
+// Forgotten names the folders that files/ has something of, and that the index does not know. The core is not locked.
+func (m *Mirror) Forgotten() (names []string, _ error) {
 	copies, err := m.disk.ReadDir(Dir)
 	if disk.IsAbsence(err) {
-		return false, nil
+		return nil, nil
 	}
+	known, ids := map[string]bool{}, map[uint64]bool{}
+	m.core.Locked(func() {
+		for _, f := range m.core.Folders() {
+			known[f.Name], ids[f.Id] = true, true
+		}
+	})
 	for _, plain := range copies {
-		var known bool
-		m.core.Locked(func() {
-			known = slices.ContainsFunc(m.core.Folders(), func(f *tree.Folder) bool { return f.Name == plain.Name() })
-		})
-		if known || !plain.IsDir() {
+		if known[plain.Name()] || !plain.IsDir() || ids[m.labelOf(plain.Name())] {
 			continue
 		}
-		if within, err := m.disk.ReadDir(path.Join(Dir, plain.Name())); len(within) > 0 || err != nil {
-			return len(within) > 0, err
+		within, unread := m.disk.ReadDir(path.Join(Dir, plain.Name()))
+		if err = cmp.Or(err, unread); len(within) > 0 {
+			names = append(names, plain.Name())
 		}
 	}
-	return false, err
+	return names, err
 }

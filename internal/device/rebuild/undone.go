@@ -5,6 +5,7 @@ import (
 	"path"
 	"slices"
 
+	"vouch/internal/device/mirror"
 	"vouch/internal/device/report"
 	"vouch/internal/device/tree"
 
@@ -114,6 +115,20 @@ func (b *Rebuilder) Undone() (problems []report.Problem) {
 		problems = append(problems, report.Problem{Path: u.Path, Message: fmt.Sprintf(
 			"%s, but the index was lost or put back %s. Do it again if need be. Deleting %s, which lists all %d, ends this notice",
 			u.Deed, fate, b.cfg.Disk.Path(waiting.UndoneName), len(all))})
+	}
+	return append(problems, b.forgottenFolders()...)
+}
+
+// forgottenFolders names those that no rebuild will reach, since the servers no longer grant them.
+func (b *Rebuilder) forgottenFolders() (problems []report.Problem) {
+	var awaitsGrants bool
+	if b.core.Locked(func() { awaitsGrants = b.InDoubt() && len(b.core.Folders()) == 0 }); awaitsGrants {
+		return nil
+	}
+	names, _ := b.cfg.Mirror.Forgotten() // A failing disk has a notice of its own.
+	for _, name := range names {
+		problems = append(problems, report.Problem{Path: name, Message: fmt.Sprintf(
+			"the index was lost, and this device is no longer a member. Its files are under %s: copy out what you need, and delete that", b.cfg.Disk.Path(mirror.Dir+"/"+name))})
 	}
 	return problems
 }
