@@ -3,6 +3,7 @@ package gateway
 import (
 	"context"
 
+	"vouch/internal/gateway/holdings"
 	"vouch/internal/rpc"
 	"vouch/internal/wire"
 )
@@ -25,7 +26,7 @@ func (s *Server) tellHeld(ctx context.Context, c *session, held *wire.HeldFiles)
 func (s *Server) tellWipe(ctx context.Context, conn *rpc.Conn, told *wire.Wipe) (*wire.Wipe, error) {
 	order, err := s.meta.TellWipe(ctx, &wire.Wipe{Device: conn.Peer().Name, Key: conn.Peer().Key, Report: told.Report})
 	if err == nil && order.OrderedNs != 0 && told.Claim != nil {
-		order.Proofs, err = s.meta.Prove(ctx, told.Claim)
+		order.Proofs, err = holdings.Prove(ctx, s.meta, s.blocks, told.Claim)
 	}
 	return order, err
 }

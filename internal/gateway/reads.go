@@ -3,7 +3,7 @@ package gateway
 import (
 	"context"
 
-	"vouch/internal/gateway/window"
+	"vouch/internal/gateway/holdings"
 	"vouch/internal/rpc"
 	"vouch/internal/wire"
 )
@@ -54,7 +54,7 @@ func (s *Server) heads(ctx context.Context, c *session, request *wire.HeadsReque
 	} else if len(request.Folders) != 1 || len(request.Blocks)%wire.HashSize != 0 {
 		return nil, rpc.Errorf(rpc.Invalid, "want whole hashes of one folder's blocks")
 	}
-	lacking, err := s.lacking(ctx, request.Folders[0], wire.SplitHashes(request.Blocks), request.Reread)
+	lacking, err := holdings.Lacking(ctx, s.blocks, s.load.rereads, request)
 	if err != nil {
 		return nil, err
 	}
@@ -63,18 +63,6 @@ func (s *Server) heads(ctx context.Context, c *session, request *wire.HeadsReque
 		reply.Lacking = wire.JoinHashes(lacking)
 	}
 	return reply, err
-}
-
-func (s *Server) lacking(ctx context.Context, folder uint64, hashes []wire.Hash, reread bool) ([]wire.Hash, error) {
-	if !reread {
-		return s.blocks.Present(ctx, folder, 0, hashes)
-	}
-	place, err := s.load.rereads.Take(ctx, folder, window.Work{Bytes: min(len(hashes)*wire.BlockSize, wire.MaxRereadBytes)})
-	if err != nil {
-		return nil, err
-	}
-	defer place.Leave()
-	return s.blocks.Sound(ctx, folder, hashes)
 }
 
 func (s *Server) report(ctx context.Context, c *session, report *wire.IncidentReport) (*wire.Empty, error) {

@@ -701,6 +701,7 @@ type Proof struct {
 	Folder        uint64                 `protobuf:"varint,1,opt,name=folder,proto3" json:"folder,omitempty"`
 	Standing      Proof_Standing         `protobuf:"varint,2,opt,name=standing,proto3,enum=vouch.Proof_Standing" json:"standing,omitempty"`
 	Lacking       []uint64               `protobuf:"fixed64,3,rep,packed,name=lacking,proto3" json:"lacking,omitempty"` // The files of those revisions that it does not retain, and that no order dropped or purged.
+	Retained      []*Revision            `protobuf:"bytes,4,rep,name=retained,proto3" json:"retained,omitempty"`        // The file and content of those that it does. A gateway looks for their blocks, and takes them out.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -752,6 +753,13 @@ func (x *Proof) GetStanding() Proof_Standing {
 func (x *Proof) GetLacking() []uint64 {
 	if x != nil {
 		return x.Lacking
+	}
+	return nil
+}
+
+func (x *Proof) GetRetained() []*Revision {
+	if x != nil {
+		return x.Retained
 	}
 	return nil
 }
@@ -1192,11 +1200,12 @@ const file_folder_proto_rawDesc = "" +
 	"\x05Claim\x12\x16\n" +
 	"\x06folder\x18\x01 \x01(\x04R\x06folder\x12)\n" +
 	"\bposition\x18\x02 \x01(\v2\r.vouch.CursorR\bposition\x12-\n" +
-	"\trevisions\x18\x03 \x03(\v2\x0f.vouch.RevisionR\trevisions\"\x9d\x01\n" +
+	"\trevisions\x18\x03 \x03(\v2\x0f.vouch.RevisionR\trevisions\"\xca\x01\n" +
 	"\x05Proof\x12\x16\n" +
 	"\x06folder\x18\x01 \x01(\x04R\x06folder\x121\n" +
 	"\bstanding\x18\x02 \x01(\x0e2\x15.vouch.Proof.StandingR\bstanding\x12\x18\n" +
-	"\alacking\x18\x03 \x03(\x06R\alacking\"/\n" +
+	"\alacking\x18\x03 \x03(\x06R\alacking\x12+\n" +
+	"\bretained\x18\x04 \x03(\v2\x0f.vouch.RevisionR\bretained\"/\n" +
 	"\bStanding\x12\r\n" +
 	"\tFORGOTTEN\x10\x00\x12\n" +
 	"\n" +
@@ -1290,16 +1299,17 @@ var file_folder_proto_depIdxs = []int32{
 	16, // 13: vouch.Claim.position:type_name -> vouch.Cursor
 	17, // 14: vouch.Claim.revisions:type_name -> vouch.Revision
 	0,  // 15: vouch.Proof.standing:type_name -> vouch.Proof.Standing
-	5,  // 16: vouch.RewindRequest.repeats:type_name -> vouch.Undoing
-	12, // 17: vouch.RewindReply.steps:type_name -> vouch.RewindStep
-	20, // 18: vouch.RewindStep.ops:type_name -> vouch.Op
-	17, // 19: vouch.FindReply.revisions:type_name -> vouch.Revision
-	21, // 20: vouch.HeadsReply.LocksEntry.value:type_name -> vouch.LockSummary
-	21, // [21:21] is the sub-list for method output_type
-	21, // [21:21] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	17, // 16: vouch.Proof.retained:type_name -> vouch.Revision
+	5,  // 17: vouch.RewindRequest.repeats:type_name -> vouch.Undoing
+	12, // 18: vouch.RewindReply.steps:type_name -> vouch.RewindStep
+	20, // 19: vouch.RewindStep.ops:type_name -> vouch.Op
+	17, // 20: vouch.FindReply.revisions:type_name -> vouch.Revision
+	21, // 21: vouch.HeadsReply.LocksEntry.value:type_name -> vouch.LockSummary
+	22, // [22:22] is the sub-list for method output_type
+	22, // [22:22] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_folder_proto_init() }

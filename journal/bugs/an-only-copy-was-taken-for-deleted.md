@@ -22,8 +22,8 @@ Doing only the latter would have filled each absent author's quarantine after ev
 
 **Cause.** It had the last name and the bytes of a revision, so it passed for a copy that was out of date.
 
-**Fix.** That now also needs a directory that the servers have had at that path, and a file that this device did not itself delete for everyone.
+**Fix.** That now also needs those bytes to have been in a directory that once had that path, and a file that this device did not itself delete for everyone.
 
 **Tests.** `TestALostIndexErasesNoPrivateFileThatEqualsARevision`, `TestALostIndexKeepsNoOutdatedFileOfADirectoryThatWasMovedOrDeleted`.
 
-**Cost.** A rebuild asks about each directory that is gone, and reads the whole history once if the servers know none at its path. After over 90 days away, a device may quarantine saves of its own that had simply expired.
+**Cost.** A rebuild reads the whole history once if a directory with outdated files has moved. After over 90 days away, a device may quarantine saves of its own that had simply expired.

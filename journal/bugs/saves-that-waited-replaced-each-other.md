@@ -35,5 +35,6 @@ A held draft counts as a save if it is held only for what it was made from, or i
 | Deleting or ignoring a file that has never left | A person's order. So go the steps of a temporary file that is renamed |
 
 **Cost.** A busy new file holds up its folder once, for 2 s. A temporary file that is deleted keeps its room for up to 2 s more. Deleting a copy of a held file leaves an item in quarantine.
+A tester filled a disk that way, so those that were never fsynced now stop at 256 MiB (`TestOnlyFsyncedCopiesOfAHeldFileAreKeptWithoutBound`).
 
 **Tests.** `postponed_test.go`, which also has fifteen ways in which an earlier save must not leave, and `TestASaveThatIsHeldForWhatItWasMadeFromIsNeverDropped`.

@@ -141,6 +141,9 @@ func (l *List) run(job *Errand) (err error) {
 	}
 	switch {
 	case job.WasSent:
+	case job.Draft != nil && l.isOneCopyTooMany(job):
+		job.Draft.Discard()
+		l.Core.Locked(func() { l.Core.Notify(job.Path, tooManyCopies) })
 	case job.Draft != nil:
 		name := job.Draft.Name()
 		name.Path = job.Path

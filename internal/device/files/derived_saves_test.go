@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"vouch/internal/device/errand"
 	"vouch/internal/device/files"
 )
 
@@ -46,4 +47,28 @@ func TestASaveThatIsHeldForWhatItWasMadeFromIsNeverDropped(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestOnlyFsyncedCopiesOfAHeldFileAreKeptWithoutBound(t *testing.T) {
+	inBubble(t, func(t *testing.T, s *servers) {
+		a := s.join("a")
+		holdDoc(a)
+		for range 1023 {
+			_, err := a.Quarantine().KeepLink("shared/earlier", errand.CopyReason, "copy")
+			require.NoError(t, err)
+		}
+		for _, syncs := range []bool{false, false, true} {
+			copier := a.program()
+			text := copier.read("doc")
+			preview := copier.open("preview", overwrite).write(text)
+			if syncs {
+				preview.sync()
+			}
+			preview.close()
+			time.Sleep(time.Minute)
+			a.remove("preview")
+			time.Sleep(time.Minute)
+			require.Len(t, a.items(), map[bool]int{false: 1024, true: 1025}[syncs])
+		}
+	})
 }

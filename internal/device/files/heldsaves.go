@@ -1,6 +1,10 @@
 package files
 
-import "vouch/internal/device/entry"
+import (
+	"vouch/internal/device/entry"
+	"vouch/internal/device/errand"
+	"vouch/internal/device/held"
+)
 
 // keepSaves copies a held draft to quarantine if an edit would destroy a save in it. The caller
 // shares n.writing and has locked the core. It lets go of both, to copy with no other edit under way.
@@ -50,6 +54,9 @@ func (c *Core) noteDisowned(e *file) {
 }
 
 func (c *Core) asideOf(e *file) *entry.Aside {
+	if w := c.byEntry[e.key].work; w.Held == held.Derived.Reason && !w.Synced && w.LastUse != nil { // A restart forgets who synced it.
+		return &entry.Aside{Path: c.path(e), Reason: errand.CopyReason}
+	}
 	return &entry.Aside{Path: c.path(e), Reason: "replaced: it was held, and was replaced or deleted with later saves that had not been sent"}
 }
 

@@ -161,6 +161,13 @@ func TestALostIndexErasesNoPrivateFileThatEqualsARevision(t *testing.T) {
 			a.write("private/contract", "signed")
 			a.write("contract", "changed")
 		},
+		"copied to where a directory was": func(a *member) {
+			a.mkdir("kept")
+			a.wait()
+			a.remove("kept")
+			a.write("private/contract", "signed")
+			a.write("contract", "changed")
+		},
 		"moved to where a directory was": func(a *member) {
 			a.mkdir("kept")
 			a.wait()
@@ -207,5 +214,26 @@ func TestALostIndexKeepsNoOutdatedFileOfADirectoryThatWasMovedOrDeleted(t *testi
 		settle(a, b)
 		requireSame(a, b)
 		require.Empty(t, a.keptAside())
+	})
+}
+
+func TestAWipedDeviceRepeatsNoDeletionAfterALaterRestore(t *testing.T) {
+	inBubble(t, func(t *testing.T, s *servers) {
+		a := s.join("a")
+		a.write("cut", "final")
+		a.wait()
+		goBack := s.backUp()
+		a.write("approved", "final")
+		a.remove("cut")
+		a.wait()
+		a.disconnect()
+		a.obeyWipe(&wire.Wipe{}, true)
+		goBack()
+		s.restored++
+		s.meta.Fork(s.restored)
+		a.connect()
+		b := s.join("b")
+		settle(a, b)
+		require.Equal(t, tree{"cut": "final"}, requireSame(a, b))
 	})
 }

@@ -39,6 +39,8 @@ func (v forWipe) Follows(f *tree.Folder, restored uint64) bool {
 
 func (v forWipe) Claimed(e tree.File) *wire.Revision { return v.c.restores.Claimed(e) }
 
+func (v forWipe) ForgetWork(f *tree.Folder) { v.c.restores.ForgetWork(f) }
+
 func (v forWipe) ListAnew(f *tree.Folder) {
 	f.Cursor, f.Taking = nil, cmp.Or(f.Cursor, f.Taking)
 	v.c.saveFolder(f.Owner.(*folder))

@@ -1,12 +1,11 @@
 package rebuild
 
 import (
-	"math"
 	"path"
 	"slices"
 	"strings"
 
-	"vouch/internal/rpc"
+	"vouch/internal/device/entry"
 	"vouch/internal/wire"
 )
 
@@ -15,8 +14,10 @@ import (
 
 // recalled is what the history has said of that.
 type recalled struct {
-	deletedHere map[uint64]bool   // The files that this device has deleted for everyone.
-	directories map[spot][]uint64 // All that have had each name.
+	deletedHere map[uint64]bool           // The files that this device has deleted for everyone.
+	directories map[spot][]uint64         // All that have had each name.
+	present     map[presence]bool         // Of the strangers' contents,
+	strange     map[entry.ContentKey]bool // which are these.
 	recalledAll bool
 }
 
@@ -38,37 +39,44 @@ func (r *run) noteRecalled(revision *wire.Revision) {
 	}
 }
 
-// doubtOwnCopies finds the strangers that this device took out of sync, or that lie in a directory which the servers never had.
-func (r *run) doubtOwnCopies() (err error) {
-	shared := map[string]bool{".": true}
+// presence is some content in a directory, which is known by its id or else by its path.
+type presence struct {
+	content   entry.ContentKey
+	directory uint64
+	path      string
+}
+
+// doubtOwnCopies finds the strangers that this device took out of sync, or that lie in a directory which never had them.
+// Only the whole history tells of a directory that has moved.
+func (r *run) doubtOwnCopies() error {
 	for _, found := range r.strangers {
-		m, directory := found.judged, path.Dir(found.path)
-		if _, asked := shared[directory]; m.safe && !asked {
-			if shared[directory], err = r.wasShared(directory); err != nil {
+		if found.judged.safe && !r.recalledAll && !r.wasThere(found) {
+			if err := r.read(&wire.HistoryRequest{Folder: r.folder.Id}); err != nil {
 				return err
 			}
+			break
 		}
-		m.safe = m.safe && shared[directory] && !r.deletedHere[m.file]
+	}
+	for _, found := range r.strangers {
+		found.judged.safe = found.judged.safe && r.wasThere(found) && !r.deletedHere[found.judged.file]
 	}
 	return nil
 }
 
-// wasShared reports whether the servers have had a directory at a path. Only the whole history tells of one that has moved.
-func (r *run) wasShared(within string) (was bool, err error) {
-	if r.core.Locked(func() { was = r.localAt(within).GetAgreed() != nil }); was {
-		return true, nil
+func (r *run) wasThere(found *finding) (was bool) {
+	content, directory := entry.KeyOf(found.Content), path.Dir(found.path)
+	had := func(id uint64) bool { return r.present[presence{content: content, directory: id}] }
+	if directory == "." {
+		return had(wire.RootDirectory)
 	}
-	r.NoteProgress()
-	_, err = r.cfg.Remote.History(r.core.Context(), &wire.HistoryRequest{Folder: r.folder.Id, Path: []byte(within), AfterSeq: math.MaxInt64})
-	if rpc.CodeOf(err) != rpc.NotFound {
-		return err == nil, err
-	} else if err = nil; !r.recalledAll {
-		err = r.read(&wire.HistoryRequest{Folder: r.folder.Id})
-	}
-	return r.leadsTo(wire.RootDirectory, within), err
+	r.core.Locked(func() { was = had(r.localAt(directory).ID) })
+	return was || r.present[presence{content: content, path: directory}] || r.leadsTo(had, wire.RootDirectory, directory)
 }
 
-func (r recalled) leadsTo(directory uint64, within string) bool {
+func (r recalled) leadsTo(wanted func(uint64) bool, directory uint64, within string) bool {
+	if within == "" {
+		return wanted(directory)
+	}
 	first, rest, _ := strings.Cut(within, "/")
-	return within == "" || slices.ContainsFunc(r.directories[spot{directory, first}], func(id uint64) bool { return r.leadsTo(id, rest) })
+	return slices.ContainsFunc(r.directories[spot{directory, first}], func(id uint64) bool { return r.leadsTo(wanted, id, rest) })
 }

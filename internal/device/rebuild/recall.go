@@ -29,10 +29,10 @@ type mystery struct {
 	kept      bool   // The save that it holds is on the servers or in quarantine.
 }
 
-// sighting is a file that some content was seen to belong to, and its name then.
+// sighting is a file that some content was seen to belong to, and its place then.
 type sighting struct {
-	file uint64
-	name string
+	file  uint64
+	place *wire.Place
 }
 
 var conflictNote = regexp.MustCompile(` \(conflict from [^)]*\)`)
@@ -41,7 +41,7 @@ var conflictNote = regexp.MustCompile(` \(conflict from [^)]*\)`)
 func (m *mystery) is(seen sighting) bool {
 	matches := func(name content.Name) bool {
 		return name.File != 0 && name.File == seen.file ||
-			conflictNote.ReplaceAllString(path.Base(name.Path), "") == conflictNote.ReplaceAllString(seen.name, "")
+			conflictNote.ReplaceAllString(path.Base(name.Path), "") == conflictNote.ReplaceAllString(string(seen.place.Name), "")
 	}
 	return !m.unsent && (m.temporary || matches(content.Name{File: m.file, Path: m.path}) || slices.ContainsFunc(m.former, matches))
 }
@@ -129,7 +129,7 @@ func (b *Rebuilder) NotePassed(k tree.Key) {
 		if b.passed[k.Folder] == nil {
 			b.passed[k.Folder] = map[entry.ContentKey]sighting{}
 		}
-		b.passed[k.Folder][entry.KeyOf(e.Remote.Content)] = sighting{e.ID, string(e.Remote.Place.Name)}
+		b.passed[k.Folder][entry.KeyOf(e.Remote.Content)] = sighting{e.ID, e.Remote.Place}
 	}
 }
 
@@ -138,6 +138,9 @@ func (b *Rebuilder) ForgetPassed(f *tree.Folder) { delete(b.passed, f) }
 
 // explain notes that the servers had some content in a file.
 func (r *run) explain(k entry.ContentKey, seen sighting) {
+	if r.strange[k] {
+		r.present[presence{content: k, directory: seen.place.Directory}] = true
+	}
 	left := slices.DeleteFunc(r.unexplained[k], func(m *mystery) bool {
 		if m.safe = m.is(seen); m.safe {
 			m.file = seen.file
@@ -165,6 +168,7 @@ func (r *run) recallHistory() error {
 		}
 	}
 	for _, stranger := range r.strangers {
+		r.strange[entry.KeyOf(stranger.Content)] = true
 		stranger.judged = r.suspect(stranger.Content, &mystery{path: stranger.path})
 	}
 	r.core.Locked(func() {
@@ -175,7 +179,7 @@ func (r *run) recallHistory() error {
 		}
 		for o := range r.core.Queue(r.folder, 0) { // They will reach the servers, or the quarantine.
 			if r.core.HasBytes(o) {
-				r.explain(entry.KeyOf(o.Op.Content), sighting{o.Op.File, string(o.Op.Place.Name)})
+				r.explain(entry.KeyOf(o.Op.Content), sighting{o.Op.File, o.Op.Place})
 			}
 		}
 	})
@@ -186,7 +190,7 @@ func (r *run) recallHistory() error {
 		}
 		r.core.Skim(r.folder, func(_ uint64, p entry.Plain) bool { return sizes[p.Size] }, func(e tree.File) {
 			if e.Kind == wire.Kind_FILE && e.Alive() {
-				r.explain(entry.KeyOf(e.Remote.Content), sighting{e.ID, string(e.Remote.Place.Name)})
+				r.explain(entry.KeyOf(e.Remote.Content), sighting{e.ID, e.Remote.Place})
 			}
 		})
 	}
@@ -224,9 +228,12 @@ func (r *run) read(request *wire.HistoryRequest) error {
 		if err != nil {
 			return err
 		}
-		for _, revision := range reply.Revisions {
+		for i, revision := range reply.Revisions {
 			if revision.Kind == wire.Kind_FILE && !revision.Deleted && revision.Check() == nil {
-				r.explain(entry.KeyOf(revision.Content), sighting{revision.File, string(revision.Place.Name)})
+				r.explain(entry.KeyOf(revision.Content), sighting{revision.File, revision.Place})
+				if k := entry.KeyOf(revision.Content); r.strange[k] && i < len(reply.Paths) {
+					r.present[presence{content: k, path: path.Dir(string(reply.Paths[i]))}] = true
+				}
 				for _, part := range entry.PartsOf(revision.Content) {
 					delete(r.unseenParts, part)
 				}

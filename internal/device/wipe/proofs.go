@@ -32,7 +32,7 @@ func gatherProofs(core Core, servers Servers, order *wire.Wipe) map[uint64]*wire
 		if proofs[f.Id] != nil {
 			continue
 		}
-		if proof := prove(core, f, order.Restored, ask); proof != nil {
+		if proof := prove(core, f, ask); proof != nil {
 			proofs[f.Id], order.Proofs = proof, append(order.Proofs, proof)
 		}
 	}
@@ -42,22 +42,26 @@ func gatherProofs(core Core, servers Servers, order *wire.Wipe) map[uint64]*wire
 	return proofs
 }
 
-// prove asks about a folder's position, which covers all its files. Failing that, it asks about each.
-func prove(core Core, f *tree.Folder, restored uint64, ask func(*wire.Claim) *wire.Proof) *wire.Proof {
+// prove asks about a folder's position, and then about each file, since the servers may have a revision and lack its blocks.
+func prove(core Core, f *tree.Folder, ask func(*wire.Claim) *wire.Proof) *wire.Proof {
 	var position *wire.Cursor
-	var follows bool
-	core.Locked(func() { position, follows = cmp.Or(f.Cursor, f.Taking), core.Follows(f, restored) })
+	core.Locked(func() { position = cmp.Or(f.Cursor, f.Taking) })
 	proof := ask(&wire.Claim{Folder: f.Id, Position: position})
-	if proof == nil || proof.Standing == wire.Proof_SHARED && follows {
-		return proof
+	if proof == nil {
+		return nil
 	}
-	var claimed []*wire.Revision
+	var claims [][]*wire.Revision
+	room := 0
 	core.Each(f, func(e tree.File) {
 		if revision := core.Claimed(e); revision != nil {
-			claimed = append(claimed, revision)
+			if room <= 0 {
+				claims, room = append(claims, nil), wire.MaxClaimed
+			}
+			last := len(claims) - 1
+			claims[last], room = append(claims[last], revision), room-max(1, wire.BlockCount(e.Saved.Content.GetSize()))
 		}
 	})
-	for revisions := range slices.Chunk(claimed, wire.MaxClaimed) {
+	for _, revisions := range claims {
 		part := ask(&wire.Claim{Folder: f.Id, Revisions: revisions})
 		if part == nil {
 			return nil

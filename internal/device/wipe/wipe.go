@@ -29,6 +29,8 @@ type Core interface {
 	Claimed(tree.File) *wire.Revision
 	// ListAnew has a folder's next connection begin with a snapshot, which is judged by the position that it had.
 	ListAnew(*tree.Folder)
+	// ForgetWork keeps a later restore from having deletions sent again, without the saves that went with them.
+	ForgetWork(*tree.Folder)
 	// Drop removes an entry, and DropBytes its content alone.
 	Drop(tree.Key)
 	DropBytes(k tree.Key, bytes int64)
@@ -86,8 +88,11 @@ func Run(core Core, servers Servers, order *wire.Wipe) *wire.WipeReport {
 			case proof == nil:
 				failure = unproven
 			default:
-				w.lacking, w.wentBack = proof.Lacking, proof.Standing == wire.Proof_LOST || !core.Follows(f, order.Restored)
-				core.ListAnew(f)
+				follows := core.Follows(f, order.Restored)
+				w.lacking, w.hasExpired = proof.Lacking, follows && proof.Standing == wire.Proof_FORGOTTEN
+				if core.ListAnew(f); follows && proof.Standing == wire.Proof_SHARED {
+					core.ForgetWork(f)
+				}
 			}
 		})
 		if report.Failure = cmp.Or(failure, report.Failure); failure == "" {
@@ -113,10 +118,10 @@ func Unable() *wire.WipeReport { return &wire.WipeReport{Failure: indexLost} }
 
 type wiper struct {
 	Core
-	report   *wire.WipeReport
-	wentBack bool
-	lacking  []uint64        // As in the proof, sorted.
-	needed   map[uint64]bool // Directories in which something stays, or was.
+	report     *wire.WipeReport
+	hasExpired bool
+	lacking    []uint64        // As in the proof, sorted.
+	needed     map[uint64]bool // Directories in which something stays, or was.
 }
 
 func (w wiper) folder(f *tree.Folder) {
@@ -145,9 +150,9 @@ func (w wiper) folder(f *tree.Folder) {
 }
 
 func (w wiper) entry(e tree.File) {
-	// With no sign that the servers went back, what they lack has probably expired. As in a snapshot, only its author keeps it.
+	// After a long absence, what the servers lack has probably expired. As in a snapshot, only its author keeps it.
 	_, lacks := slices.BinarySearch(w.lacking, e.ID)
-	fate := facts{e.Entry, w.IsQueued(e.Key), w.SendsBytes(e.Key), w.NeedsJournal(e), lacks && (w.wentBack || w.HasChanged(e.Key))}.fate()
+	fate := facts{e.Entry, w.IsQueued(e.Key), w.SendsBytes(e.Key), w.NeedsJournal(e), lacks && (!w.hasExpired || w.HasChanged(e.Key))}.fate()
 	switch {
 	case fate != keep && e.Exists() && w.IsOpen(e.Key): // Its program may yet write, and that would go nowhere.
 		w.report.Failure = cmp.Or(w.report.Failure, inUse)

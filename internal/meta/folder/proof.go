@@ -11,9 +11,12 @@ import (
 
 func (v view) prove(claim *wire.Claim) *wire.Proof {
 	proof := &wire.Proof{Folder: v.id, Standing: v.standingOf(claim.Position)}
+	listed := map[string]bool{}
 	for _, claimed := range claim.Revisions {
-		if !v.accountsFor(claimed) {
+		if retained, is := v.accountsFor(claimed); !is {
 			proof.Lacking = append(proof.Lacking, claimed.File)
+		} else if retained != nil && !listed[string(claimed.Id)] {
+			proof.Retained, listed[string(claimed.Id)] = append(proof.Retained, &wire.Revision{File: claimed.File, Content: retained}), true
 		}
 	}
 	return proof
@@ -38,10 +41,14 @@ func (v view) mayHaveForgotten(timeNs int64) bool {
 }
 
 // accountsFor compares the content too: a move that was sent again after a restore lands on whatever the folder has.
-func (v view) accountsFor(claimed *wire.Revision) bool {
+func (v view) accountsFor(claimed *wire.Revision) (retained *wire.Content, _ bool) {
 	if kv.Get(v, v.purgeKey(claimed.File)) != nil {
-		return true
+		return nil, true
 	}
 	memo := v.memo(v.memo(claimed.Id).GetRevision())
-	return memo != nil && (memo.Dropped || bytes.Equal(claimed.ContentId, wire.Claimed(0, nil, v.entry(memo.Seq).Revision.Content).ContentId))
+	if memo == nil || memo.Dropped {
+		return nil, memo != nil
+	}
+	retained = v.entry(memo.Seq).Revision.Content
+	return retained, bytes.Equal(claimed.ContentId, wire.Claimed(0, nil, retained).ContentId)
 }
