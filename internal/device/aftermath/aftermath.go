@@ -3,7 +3,9 @@
 package aftermath
 
 import (
+	"cmp"
 	"context"
+	"time"
 
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 
@@ -12,6 +14,7 @@ import (
 	"vouch/internal/device/finished"
 	"vouch/internal/device/index"
 	"vouch/internal/device/tree"
+	"vouch/internal/device/vfs"
 	"vouch/internal/wire"
 )
 
@@ -33,12 +36,16 @@ type Core interface {
 
 // Config is what a Watch needs.
 type Config struct {
-	Core      Core
-	Index     *index.Index
-	Table     tree.Table // folder, file → staying or mayLeave, then the content that its unchecked save replaced, or the id of the directory that it did
-	Stopwatch clock.Clock
-	History   func(context.Context, *wire.HistoryRequest) (*wire.HistoryReply, error)
-	Block     func(context.Context, *wire.GetBlockRequest) (*wire.Block, error)
+	Core        Core
+	Index       *index.Index
+	Table       tree.Table // folder, file → staying or mayLeave, then the content that its unchecked save replaced, or the id of the directory that it did
+	Awaited     tree.Table // folder, serial → awaited, as JSON
+	Processes   vfs.Processes
+	Boot        uint64 // Differs after each start of the machine.
+	Descriptors int    // How many the client may have, if that is known.
+	Stopwatch   clock.Clock
+	History     func(context.Context, *wire.HistoryRequest) (*wire.HistoryReply, error)
+	Block       func(context.Context, *wire.GetBlockRequest) (*wire.Block, error)
 	// Spawn runs work in the background. Review does too, and `vouch wait` waits for that.
 	Spawn, Review func(func())
 }
@@ -47,34 +54,23 @@ type Config struct {
 type Watch struct {
 	finished.Aftermath
 	Config
-	ctx     context.Context
-	checks  map[tree.Key]*check
-	due     []*check
-	workers int
-	isPaced bool
-	vacated *simplelru.LRU[spot, vacancy]
-	recent  []Save
+	ctx      context.Context
+	checks   map[tree.Key]*check
+	due      []*check
+	workers  int
+	isPaced  bool
+	vacated  *simplelru.LRU[spot, vacancy]
+	recent   []Save
+	rows     map[uint64][]*awaited // By inode.
+	serial   uint64
+	pause    time.Duration // Until the next poll.
+	followed chan struct{} // Ends a long pause between polls.
 }
 
 // New returns a Watch that works until ctx ends.
 func New(ctx context.Context, cfg Config) *Watch {
 	vacated, _ := simplelru.NewLRU[spot, vacancy](maxVacancies, nil) // It only fails for a bad size.
-	return &Watch{Config: cfg, ctx: ctx, checks: map[tree.Key]*check{}, vacated: vacated}
-}
-
-// Follow watches the programs of a finished save for as long as they can tell against it.
-func (w *Watch) Follow(u *finished.Use, save finished.Save, mark func(reason string)) {
-	if w.Aftermath.Follow(u, save, w.Stopwatch(), mark) {
-		w.Spawn(w.pollPrograms)
-	}
-}
-
-func (w *Watch) pollPrograms() {
-	for goesOn := true; goesOn; {
-		if !clock.Sleep(w.ctx, finished.LatePause) {
-			w.Core.Locked(func() { w.End(w.Stopwatch()) })
-			return
-		}
-		w.Core.Locked(func() { goesOn = w.Poll(w.Stopwatch()) })
-	}
+	w := &Watch{Config: cfg, ctx: ctx, checks: map[tree.Key]*check{}, vacated: vacated, rows: map[uint64][]*awaited{}, followed: make(chan struct{}, 1)}
+	w.Room = min(maxFollowed, cmp.Or(cfg.Descriptors/4, maxFollowed))
+	return w
 }

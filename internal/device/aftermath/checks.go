@@ -68,7 +68,7 @@ func (w *Watch) TurnOf(k tree.Key) uint64 {
 // Changed hears of every change to an entry.
 func (w *Watch) Changed(change tree.Change) {
 	e, last := change.After, w.checks[change.After.Key]
-	switch {
+	switch w.followMove(e); {
 	case e.Kind == wire.Kind_DIRECTORY:
 		w.directoryChanged(change)
 	case e.Saved == nil && e.Draft == nil:
@@ -112,8 +112,9 @@ func replacedBy(change tree.Change) *wire.Content {
 	return change.Before.Saved.GetContent()
 }
 
-// Recall begins the checks that the last run left in a folder.
+// Recall goes on with what the last run left in a folder.
 func (w *Watch) Recall(f *tree.Folder) {
+	w.recallAwaited(f)
 	for key, row := range w.Index.From(w.Table.In(f), w.Table.In(f)) {
 		c := &check{Key: f.Key(tree.LastPart(key)), state: row[0], replaced: slices.Clone(row[1:])}
 		if w.checks[c.Key] == nil { // Recovery may have begun it.

@@ -1,5 +1,5 @@
-// Package evidence stores what a device knows against the saves that are yet to be made: the traces of unfinished files, and
-// the programs that have taken them in. Package held has the rules. Neither a count nor a restart drops any of it.
+// Package evidence stores what a device knows against the saves that are yet to be made: the traces of unfinished files, the programs that
+// have taken them in, and the jobs that have left them. Package held has the rules. Neither a count nor a restart drops any of it.
 //
 // Each is a row of JSON in the index, so it is committed with the call that it comes of. Methods need the core locked.
 package evidence
@@ -7,6 +7,7 @@ package evidence
 import (
 	"encoding/json"
 	"iter"
+	"maps"
 	"slices"
 
 	"vouch/internal/device/finished"
@@ -20,6 +21,7 @@ import (
 const (
 	traceRows  = 2 // serial → held.Trace
 	intakeRows = 3 // process → held.Intake
+	holdRows   = 4 // inode → held.Hold
 )
 
 // Host is what a Ledger needs of the core, as in package tree.
@@ -44,11 +46,14 @@ type Ledger struct {
 	serial  uint64
 	intakes map[finished.ID]*held.Intake
 	pruneAt int
+	holds   map[uint64]*held.Hold
 	spare   spare
 }
 
 // New returns a Ledger that is empty until Load.
-func New(cfg Config) *Ledger { return &Ledger{cfg: cfg, intakes: map[finished.ID]*held.Intake{}} }
+func New(cfg Config) *Ledger {
+	return &Ledger{cfg: cfg, intakes: map[finished.ID]*held.Intake{}, holds: map[uint64]*held.Hold{}}
+}
 
 // Load brings back what the last run knew.
 func (l *Ledger) Load(indexIsInDoubt bool) {
@@ -62,6 +67,7 @@ func (l *Ledger) Load(indexIsInDoubt bool) {
 		now := l.cfg.Look(finished.ID(id))
 		in.Time, in.CPU, l.intakes[finished.ID(id)] = now.Time, now.CPU, in // Nobody saw whether it idled.
 	}
+	maps.Insert(l.holds, rows[held.Hold](l, holdRows))
 	if !l.IsEmpty() {
 		l.renewSpare()
 	}
@@ -165,4 +171,37 @@ func (l *Ledger) NoteVerdict(draft uint64, isUnfinished bool) {
 func (l *Ledger) EndIntake(id finished.ID) {
 	delete(l.intakes, id)
 	tree.SetRow(l.cfg.Index, l.cfg.Table.Key(intakeRows, uint64(id)), nil)
+}
+
+// Holds returns them by inode.
+func (l *Ledger) Holds() map[uint64]*held.Hold { return l.holds }
+
+// NoteHold runs as a file is held.
+func (l *Ledger) NoteHold(inode uint64, h held.Hold) {
+	if old := l.holds[inode]; old != nil {
+		old.Writer, old.File = h.Writer, h.File
+	} else {
+		l.holds[inode] = &h
+	}
+	l.put(holdRows, inode, h)
+}
+
+// EndHold runs as an inode's draft ends. The marks that it has caused await its file's next save.
+func (l *Ledger) EndHold(inode uint64) {
+	if h := l.holds[inode]; h != nil {
+		if tree.SetRow(l.cfg.Index, l.cfg.Table.Key(holdRows, inode), nil); !h.HasMarkers() {
+			delete(l.holds, inode)
+		}
+	}
+}
+
+// NoteSave takes those marks back.
+func (l *Ledger) NoteSave(inode, file uint64) {
+	for number, h := range l.holds {
+		if number == inode || h.File == file {
+			l.EndHold(number)
+			delete(l.holds, number)
+			h.Release()
+		}
+	}
 }

@@ -11,7 +11,11 @@ import (
 	"vouch/internal/device/tree"
 )
 
-const uncheckedTable table = '%' // See aftermath.Config.
+// See aftermath.Config.
+const (
+	uncheckedTable table = '%'
+	awaitedTable   table = '^'
+)
 
 // forAftermath is the core as an aftermath.Core.
 type forAftermath struct{ forSpace }
@@ -19,6 +23,7 @@ type forAftermath struct{ forSpace }
 func (c *Core) newAftermath() *aftermath.Watch {
 	return aftermath.New(c.ctx, aftermath.Config{
 		Core: forAftermath{forSpace{view{c}}}, Index: c.index, Table: tree.Table(uncheckedTable), Stopwatch: c.cfg.Stopwatch,
+		Awaited: tree.Table(awaitedTable), Processes: c.cfg.Processes, Boot: c.cfg.Boot, Descriptors: c.cfg.Descriptors,
 		History: c.cfg.Remote.History, Block: c.supply.Search.Block, Spawn: c.spawn, Review: c.review,
 	})
 }

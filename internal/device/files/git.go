@@ -2,13 +2,11 @@ package files
 
 import (
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 
 	"vouch/internal/device/entry"
-	"vouch/internal/device/report"
 	"vouch/internal/device/seen"
 	"vouch/internal/wire"
 )
@@ -82,32 +80,14 @@ func (c *Core) deniesRefresh(p Process, directory *file, name string) bool {
 	return dirstate != nil && entry.VersionOf(dirstate.Saved).Theirs != 0 && c.intent.Program(p).OnlyLooks()
 }
 
-const lostPush = "git cannot fetch from this repository here, because a push from this device raced another and is now a conflict copy. " +
-	"Rename that copy to a branch name of its own, or delete it, and then merge with git pull --no-rebase"
-
-// hidesLostPush reports whether git is about to fetch a ref that has beaten this device's push, or the pack that it may be in by now.
-// It would take the branch for one that was rewritten, and a rebase would drop the pushed commits in silence.
+// hidesLostPush reports whether git is about to fetch a ref that has beaten this device's push.
 func (c *Core) hidesLostPush(p Process, n *node) bool {
-	if !c.intent.Program(p).ServesFetch() {
+	if !c.intent.Program(p).ServesFetch() || c.entryOf(n) == nil {
 		return false
 	}
-	ref := c.entryOf(n)
-	if ref == nil {
-		return false
+	problem, isLost := c.status.LostPush(c.entryOf(n).view())
+	if isLost && !slices.Contains(c.notices, problem) {
+		c.notify(problem.Path, problem.Message)
 	}
-	repository, isPacked := strings.CutSuffix(c.path(ref), "/packed-refs")
-	if !isPacked && !strings.Contains(c.path(ref), "/refs/heads/") {
-		return false
-	}
-	for _, found := range c.status.ConflictCopies(ref.folder.shared()) {
-		copied := c.own(found)
-		lost := !isPacked && copied.ConflictOf == ref.id || isPacked && strings.HasPrefix(c.path(copied), repository+"/refs/heads/")
-		if lost && c.status.IsOwnCopy(found) {
-			if !slices.Contains(c.notices, report.Problem{Path: c.path(copied), Message: lostPush}) {
-				c.notify(c.path(copied), lostPush)
-			}
-			return true
-		}
-	}
-	return false
+	return isLost
 }

@@ -34,7 +34,7 @@ type handle struct {
 
 // Create makes a file and opens it. It takes the flags of os.OpenFile.
 func (c *Core) Create(p Process, directory Node, name string, flags int, mode fs.FileMode) (attr Attr, h Handle, err error) {
-	c.decideBeforeName(p, directory, name)
+	c.decideBeforeName(intent.MoverTo(p, name, flags), directory, name)
 	err = c.withRoom(func() (err error) {
 		attr, h, err = c.create(p, directory, name, flags, mode)
 		return err
@@ -181,7 +181,7 @@ func (c *Core) dropHandle(number Handle, verdict finished.Verdict) {
 	h := c.handles[number]
 	delete(c.handles, number)
 	h.node.handles = slices.DeleteFunc(h.node.handles, func(other *handle) bool { return other == h })
-	c.intent.End(&h.Handle, verdict, c.closed)
+	c.intent.End(&h.Handle, verdict)
 }
 
 func (c *Core) handle(number Handle) (*handle, error) {

@@ -81,8 +81,8 @@ func (v forIntent) SetIgnored(k tree.Key, ignored bool) {
 	v.c.save(e)
 }
 
-func (v forIntent) SetMadeFromHeld(k tree.Key) {
-	v.file(k).Saved.MadeFromHeld = true
+func (v forIntent) Annotate(k tree.Key, change func(*entry.Stored)) {
+	change(v.file(k).Saved)
 	v.c.saveQuietly(v.file(k))
 }
 

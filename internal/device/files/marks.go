@@ -15,6 +15,10 @@ func (c *Core) noteMark(h *handle) {
 		c.saveWork(n)
 	}
 	c.keepMisgivings(n, w.Marks.With(c.intent.Misgiving(&h.Handle)))
+	if reason := c.intent.IfCutOff(&h.Handle); reason != "" {
+		w.Misgivings = append(w.Misgivings, reason)
+		c.saveWork(n)
+	}
 	isFinal := c.intent.Mark(&h.Handle, func() {
 		if !c.closed && h.Use.MayGoOn() {
 			c.unmark(h)

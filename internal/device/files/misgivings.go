@@ -1,11 +1,14 @@
 package files
 
 import (
+	"context"
+
 	"vouch/internal/device/database"
 	"vouch/internal/device/finished"
 	"vouch/internal/device/habits"
 	"vouch/internal/device/held"
 	"vouch/internal/device/settle"
+	"vouch/internal/doubt"
 	"vouch/internal/wire"
 )
 
@@ -13,7 +16,8 @@ import (
 
 // keepMisgivings runs in the last transaction before a draft can come back from a crash as a save.
 func (c *Core) keepMisgivings(n *node, reasons []string) {
-	if n.work.Misgivings = reasons; len(reasons) > 0 {
+	had := n.work.Misgivings
+	if n.work.Misgivings = reasons; len(reasons)+len(had) > 0 {
 		c.saveWork(n)
 		c.afterwards(func() { _ = c.index.Sync() }) // A failure is no evidence against the save.
 	}
@@ -56,11 +60,24 @@ func (c *Core) sendUnlessStump(k key, turn uint64, writer Watch) {
 	if e := c.get(k); e != nil && !e.exists() {
 		c.publish(e, true) // Or the next file of its name would be its next save, and leave it showing meanwhile.
 	}
+	creation := func() *op {
+		if ops := c.queued[k]; len(ops) > 0 && ops[0].Op.Verb == wire.Op_CREATE && ops[0].IsUntried() {
+			return ops[0]
+		}
+		return nil
+	}
+	var own *wire.Doubt
+	if o := creation(); o != nil { // The mark stands only if the client stops first.
+		own = o.Op.Doubt
+		c.changeOp(o, func() { o.Op.Doubt = doubt.With(own, held.Deleted.Reason) })
+	}
 	c.spawn(func() {
-		isStump := finished.WasCleaningUp(c.ctx, writer)
+		isStump := finished.WasCleaningUp(context.WithoutCancel(c.ctx), writer)
 		c.locked(func() {
-			if ops := c.queued[k]; isStump && c.get(k) == nil && len(ops) > 0 && ops[0].Op.Verb == wire.Op_CREATE && ops[0].IsUntried() {
+			if o := creation(); o != nil && isStump && c.get(k) == nil {
 				c.dropAll(k)
+			} else if o != nil {
+				c.changeOp(o, func() { o.Op.Doubt = own })
 			}
 			c.releaseTurn(k.folder, turn)
 		})

@@ -59,7 +59,7 @@ func TestWhichSavesLeaveWithin30Milliseconds(t *testing.T) {
 
 // A renderer that is interrupted may save what it has, with the rest black.
 func TestAPictureThatLeftAtAGlanceIsMarkedIfItsProgramFailsJustAfter(t *testing.T) {
-	for failsAfter, marked := range map[time.Duration]int{100 * time.Millisecond: 1, time.Second: 0} {
+	for failsAfter, marked := range map[time.Duration]int{100 * time.Millisecond: 1, time.Second: 1, 2 * time.Minute: 0} {
 		inBubble(t, func(t *testing.T, s *servers) {
 			a := s.join("a")
 			writer := a.program()

@@ -229,7 +229,7 @@ func (editors) Describe(p files.Process) (files.ProcessInfo, bool) {
 	_, hasEnded := ended.Load(p)
 	command := editors{}.Watch(p).Status().Command
 	return files.ProcessInfo{
-		Stamp: uint64(p), Started: uint64(p), Parent: parent.(files.Process), IsShell: command.IsShell(), IsVersionControl: command.Name == "git",
+		Stamp: uint64(p), Started: uint64(p), Parent: parent.(files.Process), IsShell: command.IsShell(), IsVersionControl: command.Name == "git", Copies: command.Name == "cp",
 	}, p >= firstEditor && !hasEnded
 }
 

@@ -281,3 +281,14 @@ func TestADiscardedFileMarksNoSaveOnceItsLastGoodOneIsReplaced(t *testing.T) {
 		})
 	}
 }
+
+func TestAStashedStumpThatGitChangesComesBackHeld(t *testing.T) {
+	inBubble(t, func(t *testing.T, s *servers) {
+		a := withHeldText(s, halfWords)
+		a.git("stash").read("doc")
+		a.git("reset").open("doc", overwrite).write(goodWords).closeAndExit(0)
+		a.git("stash").open("doc", overwrite).write(halfWords + "\r\n").closeAndExit(0)
+		a.wait()
+		require.Equal(t, goodWords, s.join("b").read("doc"))
+	})
+}

@@ -1,23 +1,29 @@
 package finished
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 	"time"
 
+	"vouch/internal/device/habits"
 	"vouch/internal/device/timings"
 )
 
 // A program can outlast the wait, and fail afterwards. If its save has left by then, the verdict that it would have got becomes a mark.
 
 const (
-	maxFollowed = 256
-	// LatePause is the time between two polls.
-	LatePause = 500 * time.Millisecond
+	// leastFollowed saves can be followed at once, however few descriptors the client has.
+	leastFollowed = 256
+	// latePause is the shortest time between two polls.
+	latePause = 500 * time.Millisecond
 )
 
 // Aftermath follows the programs that run on after their last save.
 type Aftermath struct {
+	// Room is how many saves it may follow. One that has to make way is marked.
+	Room int
+
 	saves    []*followed
 	isPolled bool
 }
@@ -25,45 +31,72 @@ type Aftermath struct {
 type followed struct {
 	Use
 	save  Save
-	until time.Time
+	since time.Time
 	mark  func(reason string)
+	row   Row // Nil until its draft is a save.
+	// mayMoveOn has it followed through its program's next file.
+	mayMoveOn bool
+	// wasLate ran on past timings.Lateness. From then on only an exit with an error counts, and only if the file shrank.
+	wasLate bool
 }
 
 // Follow takes over the watches of a use that was judged to be finished, if they can yet tell against it.
 // It reports whether the caller must begin to poll.
 func (a *Aftermath) Follow(u *Use, save Save, now time.Time, mark func(reason string)) (begins bool) {
-	if u.hasItsOwnEnd(save) || !u.written && !save.shrank() || !u.runsOn(save) {
+	mayMoveOn := u.written && (save.shrank() || u.opener().mayRetry(save))
+	if u.hasItsOwnEnd(save) || !u.written && !save.shrank() || !mayMoveOn && !u.runsOn(save) {
 		return false
 	}
-	for _, p := range u.programs {
-		p.carriedOn = p.status.State == Running && (p.rested >= timings.Rest || p.status.CPU-p.atClose.CPU >= timings.WindDown)
+	f := &followed{Use: *u, save: save, since: now, mark: mark, mayMoveOn: mayMoveOn}
+	f.programs = nil
+	for _, original := range u.programs {
+		p := *original
+		p.carriedOn = p.status.State == Running && (p.movedOn || p.rested >= timings.Rest || p.status.CPU-p.atClose.CPU >= timings.WindDown)
+		p.movedOn = p.movedOn && (!mayMoveOn || p.firstWrite == 0)
+		f.programs = append(f.programs, &p)
 	}
-	if len(a.saves) == maxFollowed {
-		a.drop(func(f *followed) bool { return f == a.saves[0] })
+	if !f.runsOn(save) {
+		return false
 	}
-	span := timings.Lateness
-	if save.Waited = timings.Fate; save.ProvesWhole {
-		span = timings.WindDown // The wait that it was spared.
+	u.watches, u.unseen = map[ID]Watch{}, Steady{}
+	return a.add(f)
+}
+
+func (a *Aftermath) add(f *followed) (begins bool) {
+	if len(a.saves) >= max(a.Room, leastFollowed) {
+		oldest := a.saves[0]
+		if reason := oldest.hindsight(f.since); reason != "" || oldest.runsOn(oldest.save) {
+			oldest.blame(cmp.Or(reason, endMissed))
+		}
+		a.drop(func(f *followed) bool { return f == oldest })
 	}
-	a.saves = append(a.saves, &followed{*u, save, now.Add(span), mark})
-	u.programs, u.watches, u.unseen = slices.Clone(u.programs), map[ID]Watch{}, Steady{}
+	f.save.Waited, a.saves = timings.Fate, append(a.saves, f)
 	begins, a.isPolled = !a.isPolled, true
 	return begins
 }
 
-// runsOn leaves out a shell, whose later commands have nothing to do with the file.
 func (h *history) runsOn(save Save) bool {
-	return slices.ContainsFunc(h.programs, func(p *program) bool {
-		matters := h.isJudgedAsFeeder(p) && p.endedInput && !p.directs && !p.movedOn || (h.isResponsible(p) || h.hasLastWord(p)) && p.mayHaveUnwound(save)
-		return matters && (p.status.State == Running || p.status.Provisional) && !p.command.IsShell()
-	})
+	return slices.ContainsFunc(h.programs, func(p *program) bool { return h.mayYetFail(p, save) })
+}
+
+// mayYetFail leaves out a shell, whose later commands have nothing to do with the file.
+func (h *history) mayYetFail(p *program, save Save) bool {
+	matters := h.isJudgedAsFeeder(p) && p.endedInput && !p.directs && !p.movedOn || (h.isResponsible(p) || h.hasLastWord(p)) && p.mayHaveUnwound(save)
+	return matters && (p.status.State == Running || p.status.Provisional) && !p.command.IsShell()
 }
 
 // MovedOn is as for a Use.
 func (a *Aftermath) MovedOn(id ID) {
 	a.drop(func(f *followed) bool {
+		switch p := f.find(id); {
+		case p == nil || p.mayRetry(f.save):
+			return false
+		case f.mayMoveOn && p.firstWrite != 0:
+			f.mayMoveOn, p.carriedOn = false, true
+			return false
+		}
 		f.MovedOn(id)
-		return f.find(id) != nil && !f.runsOn(f.save)
+		return !f.runsOn(f.save)
 	})
 }
 
@@ -77,16 +110,32 @@ func (a *Aftermath) Look(now time.Time) {
 	a.drop(func(f *followed) bool {
 		reason := f.hindsight(now)
 		if reason != "" {
-			f.mark(reason)
+			f.blame(reason)
 		}
-		return reason != "" || !f.runsOn(f.save) || now.After(f.until)
+		if !f.wasLate && now.Sub(f.since) > timings.Lateness {
+			if f.wasLate = true; f.row != nil {
+				f.row.NoteLate()
+			}
+		}
+		return reason != "" || !f.runsOn(f.save) || f.wasLate && !f.save.shrank()
 	})
+}
+
+func (f *followed) blame(reason string) {
+	if f.mark(reason); f.row != nil {
+		f.row.MarkIfMoved(reason)
+	}
 }
 
 const afterwards = "after it was saved, "
 
 // Afterwards words a reason that would have held a save, had it been known in time.
 func Afterwards(reason string) string { return afterwards + reason }
+
+// IsFailure tells the reasons that come of a failure from those that come of not knowing.
+func IsFailure(reason string) bool {
+	return strings.HasPrefix(reason, afterwards) || reason == stepFailed || reason == producerFailed
+}
 
 // LateVerdict tells the reasons that would have held a save from those that cannot decide.
 func LateVerdict(reason string) (_ Verdict, isOne bool) {
@@ -98,7 +147,8 @@ func (f *followed) hindsight(now time.Time) string {
 	verdict := f.Judge(f.save, now)
 	wasDismissed := slices.ContainsFunc(f.programs, func(p *program) bool { return p.carriedOn && Requests.has(p.status.stoppedBy()) })
 	switch {
-	case wasDismissed && !f.save.shrank():
+	case f.wasLate && verdict != brokeOff, wasDismissed && !f.save.shrank():
+	case habits.BlamesServer(f.opener().command.Name, f.opener().status.Code):
 	case verdict.Reason != "":
 		return afterwards + verdict.Reason
 	case !f.runsOn(f.save):
@@ -114,20 +164,30 @@ func (a *Aftermath) Poll(now time.Time) bool {
 	return a.isPolled
 }
 
-// End takes a last look, and closes the watches.
+// Pause is the time until the next poll. It grows while nothing new is followed.
+func (a *Aftermath) Pause(now time.Time) time.Duration {
+	if len(a.saves) == 0 {
+		return latePause
+	}
+	return max(latePause, now.Sub(a.saves[len(a.saves)-1].since)/128)
+}
+
+// End takes a last look, and closes the watches. What is stored stays, for the next run.
 func (a *Aftermath) End(now time.Time) {
 	a.Look(now)
-	a.drop(func(*followed) bool { return true })
+	for _, f := range a.saves {
+		f.End()
+	}
 }
 
 func (a *Aftermath) drop(isOver func(*followed) bool) {
-	var kept []*followed
-	for _, f := range a.saves {
-		if isOver(f) {
-			f.End()
-		} else {
-			kept = append(kept, f)
+	a.saves = slices.DeleteFunc(a.saves, func(f *followed) bool {
+		if !isOver(f) {
+			return false
 		}
-	}
-	a.saves = kept
+		if f.End(); f.row != nil {
+			f.row.Delete()
+		}
+		return true
+	})
 }

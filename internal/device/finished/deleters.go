@@ -2,6 +2,7 @@ package finished
 
 import (
 	"context"
+	"math"
 	"math/rand/v2"
 	"time"
 
@@ -13,6 +14,7 @@ import (
 
 // What a deletion meant may show only in what its program does next.
 
+// maxCopiers are kept, and any more whose last deletion is still to be judged.
 const maxCopiers = 16
 
 // Copiers follows the latest programs that have deleted a file, named by a K, only in order to make another in its place.
@@ -27,9 +29,14 @@ type copier[K comparable] struct {
 	owes *K // Its last deletion, until it opens a file for writing.
 }
 
+func (c *copier[K]) mayYetTell() bool {
+	status := c.Status()
+	return c.owes != nil && (status.State == Running || status.WasCutShort())
+}
+
 // NewCopiers follows none yet.
 func NewCopiers[K comparable]() Copiers[K] {
-	latest, _ := simplelru.NewLRU(maxCopiers, func(_ ID, c *copier[K]) { c.Close() }) // It only fails for a bad size.
+	latest, _ := simplelru.NewLRU(math.MaxInt, func(_ ID, c *copier[K]) { c.Close() }) // It only fails for a bad size.
 	return Copiers[K]{rand.Uint64(), latest}
 }
 
@@ -39,7 +46,13 @@ func (s Copiers[K]) Deleted(id ID, watch Watch, file K) {
 		watch.Close()
 		return
 	}
-	s.latest.Remove(id)
+	if s.latest.Remove(id); s.latest.Len() >= maxCopiers {
+		for _, other := range s.latest.Keys()[:s.latest.Len()+1-maxCopiers] {
+			if c, _ := s.latest.Peek(other); !c.mayYetTell() {
+				s.latest.Remove(other)
+			}
+		}
+	}
 	s.latest.Add(id, &copier[K]{watch, &file})
 }
 
@@ -58,6 +71,9 @@ func (s Copiers[K]) Judge(id ID, file K) Outcome {
 	}
 	switch status := c.Status(); {
 	case status.WasCutShort():
+		if c.owes != nil && *c.owes == file {
+			c.owes = nil
+		}
 		return Cut
 	case status.State == Running && c.owes != nil && *c.owes == file:
 		return Undecided

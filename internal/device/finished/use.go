@@ -19,6 +19,8 @@ type Watch interface {
 	IsOccupied() bool
 	// MayHaveOpen is false if it is known to have no descriptor of a file.
 	MayHaveOpen(inode uint64) bool
+	// HasOpen is true only if it is known to have one.
+	HasOpen(inode uint64) bool
 	// IsDirected reports whether its parent is one of those, and still has the pipe open.
 	IsDirected() bool
 	// ErrorsGoTo returns the inode of its standard error.
@@ -51,6 +53,9 @@ func (Steady) IsOccupied() bool { return false }
 
 // MayHaveOpen implements Watch.
 func (Steady) MayHaveOpen(uint64) bool { return true }
+
+// HasOpen implements Watch.
+func (Steady) HasOpen(uint64) bool { return false }
 
 // IsDirected implements Watch.
 func (Steady) IsDirected() bool { return false }
@@ -123,6 +128,9 @@ func Open(inode uint64, opener ID, watch func(ID) Watch, now time.Time) *Use {
 	u.watchWriter(opener)
 	status := u.watches[opener].Status()
 	u.opener().catches, u.orphaned = status.Catches, u.isOrphan(status)
+	if status.Command.has(habits.SyncsStumps) {
+		u.NoteEmptied()
+	}
 	return u
 }
 
@@ -293,6 +301,28 @@ func (u *Use) MayGoOn() bool {
 		watch := u.watches[p.id]
 		return u.IsAuthor(p.id) && !p.status.hasEnded() && (watch == nil || watch.MayHaveOpen(u.inode))
 	})
+}
+
+// unjudged is the reason to mark a synced file that comes back from a crash.
+const unjudged = "the device stopped before the programs writing it were known to have finished"
+
+// IfCutOff follows a close that Commits. It is the reason to mark the save if the client stops before its verdict, if there is one.
+func (u *Use) IfCutOff(save Save) string {
+	isPending := func(p *program) bool {
+		watch := u.watches[p.id]
+		switch {
+		case watch == nil || p.status.hasEnded():
+			return false
+		case p.feeds:
+			return p.endedInput && !p.directs && p.child == 0
+		}
+		isUnheard := p.command.has(habits.SyncsStumps) && (p != u.opener() || p.command.ShowsProgress || u.saidBefore <= 1)
+		return u.IsAuthor(p.id) && (isUnheard || u.errorsHidden && (u.mapped || p.closed != u.step) || watch.HasOpen(u.inode))
+	}
+	if u.hasItsOwnEnd(save) || !slices.ContainsFunc(u.programs, isPending) {
+		return ""
+	}
+	return unjudged
 }
 
 // Judge weighs a use that changed the file, once its last descriptor and mapping are gone.

@@ -39,6 +39,7 @@ type watch struct {
 func (w watch) Status() Status          { return *w.status }
 func (w watch) IsOccupied() bool        { return w.calling }
 func (w watch) MayHaveOpen(uint64) bool { return true }
+func (w watch) HasOpen(uint64) bool     { return false }
 func (w watch) IsDirected() bool        { return w.directed }
 func (w watch) Close()                  { w.watching-- }
 

@@ -12,35 +12,20 @@ import (
 // its folder waiting, so what may be its marker is marked, until the held file syncs.
 
 const (
-	maxHolds   = 64
+	// maxMarkers have their marks taken back. Any more keep them.
 	maxMarkers = 4096
 	maxMarker  = 64 << 10
+	// namedHolds are as many as a mark has room for.
+	namedHolds = 3
 )
 
-// Holds are the latest files to be held.
-type Holds []*Hold
-
-// Hold is one of them.
+// Hold is a held file, and the job that left it.
 type Hold struct {
-	Inode  uint64
 	Name   string
-	Writer *seen.Program
-	Lasts  func() bool
+	Writer seen.Work
 	File   uint64 // Its name's history.
 
-	markers []func(reason string, holds bool)
-}
-
-func (h *Hold) reason() string { return "its job had saved " + h.Name + " before it, which was held" }
-
-// Note runs as a file is held.
-func (s *Holds) Note(h Hold) {
-	if i := slices.IndexFunc(*s, func(old *Hold) bool { return old.Inode == h.Inode }); i >= 0 {
-		h.Name, h.markers = (*s)[i].Name, (*s)[i].markers
-		(*s)[i] = &h
-	} else {
-		*s = append((*s)[max(0, len(*s)+1-maxHolds):], &h)
-	}
+	markers []func()
 }
 
 // MayBeMarker leaves out a log, and what is large or of a known format, as the next frames of a render are.
@@ -48,23 +33,34 @@ func (s Shape) MayBeMarker(name string) bool {
 	return s.size <= maxMarker && s.End == format.Unknown && !strings.HasSuffix(name, ".log")
 }
 
-// NoteMarker takes a save that may be one.
-func (s *Holds) NoteMarker(writer *seen.Program, isScript func(seen.Process) bool, mark func(reason string, holds bool)) {
-	for _, h := range *s {
-		if !writer.IsVersionControl() && h.Lasts() && writer.GoesOnFrom(h.Writer, isScript) {
-			if mark(h.reason(), true); len(h.markers) < maxMarkers {
-				h.markers = append(h.markers, mark)
-			}
+// MarkAfter marks a save that may be the marker of some held files, until each has been released.
+func MarkAfter(holds []*Hold, mark func(reason string, holds bool)) {
+	slices.SortFunc(holds, func(a, b *Hold) int { return strings.Compare(a.Name, b.Name) })
+	left := map[string]int{}
+	for i, h := range holds {
+		reason := "its job had saved " + h.Name + " before it, which was held"
+		if i >= namedHolds {
+			reason = "more of its job's files were held"
+		}
+		if left[reason]++; left[reason] == 1 {
+			mark(reason, true)
+		}
+		if len(h.markers) < maxMarkers/len(holds)+1 {
+			h.markers = append(h.markers, func() {
+				if left[reason]--; left[reason] == 0 {
+					mark(reason, false)
+				}
+			})
 		}
 	}
 }
 
-// NoteSave takes back the marks that a file has caused.
-func (s *Holds) NoteSave(inode, file uint64) {
-	if i := slices.IndexFunc(*s, func(h *Hold) bool { return h.Inode == inode || h.File == file }); i >= 0 {
-		for _, mark := range (*s)[i].markers {
-			mark((*s)[i].reason(), false)
-		}
-		*s = slices.Delete(*s, i, i+1)
+// HasMarkers reports whether Release would do anything.
+func (h *Hold) HasMarkers() bool { return len(h.markers) > 0 }
+
+// Release takes back the marks that it has caused.
+func (h *Hold) Release() {
+	for _, release := range h.markers {
+		release()
 	}
 }

@@ -96,6 +96,9 @@ type Save struct {
 	Began, Now     int64
 }
 
+// shortens is true of a new file too.
+func (s *Save) shortens() bool { return s.Size < s.SizeBefore || s.SizeBefore == 0 }
+
 // Finding is what a trace says of a save.
 type Finding struct {
 	IsCopy    bool
@@ -112,8 +115,12 @@ func (t *Trace) Weigh(s *Save) Finding {
 	}
 	switch {
 	case found != Finding{}:
-	case t.NeedsText(s) && s.Text.MayComeOf(t.Text):
-		found.Misgiving = Resembles
+	case t.NeedsText(s) && s.Text.MayComeOf(t.Text) && (s.shortens() || s.Text.Words >= t.Text.Words*9/10):
+		if found.IsCopy = s.By.Unstashes && t.isRecent(s); !found.IsCopy { // A stash merges and converts what it brings back.
+			found.Misgiving = Resembles
+		}
+	case t.MayReturnTo(s) && s.By.Unstashes && t.isAt(s) && !t.IsHarmless && s.Size < s.SizeBefore && s.Size < (t.Size+t.SizeBefore)/2 && t.Size < t.SizeBefore:
+		found.Misgiving = Shorter
 	case t.File == s.File && !t.IsSucceeded && (t.Before == s.Before || s.SizeBefore == 0) && s.Size < t.SizeBefore && !t.isRerun(s):
 		found.Misgiving = Shorter
 	}
@@ -158,10 +165,12 @@ func (t *Trace) MayReturnTo(s *Save) bool {
 
 // NeedsText reports whether Weigh looks at a save's. It does not at one that lengthens its file, or is from a second run of the same program.
 func (t *Trace) NeedsText(s *Save) bool {
-	if t.Text.Words == 0 || s.Size > 3*t.Size || t.Size > 3*s.Size || t.isRerun(s) || s.By.IsVersionControl {
+	if t.Text.Words == 0 || s.Size > 3*t.Size || t.Size > 3*s.Size || t.isRerun(s) {
 		return false
+	} else if s.By.IsVersionControl {
+		return t.MayReturnTo(s) && (s.By.Unstashes || s.Size < s.SizeBefore)
 	}
-	return s.Size < s.SizeBefore && !s.IsEdit || (s.Size < s.SizeBefore || s.SizeBefore == 0) && t.isRecent(s)
+	return s.Size < s.SizeBefore && !s.IsEdit || s.shortens() && t.isRecent(s)
 }
 
 // IsClearedBy reports whether a person who accepts a save vouches for these bytes.

@@ -5,7 +5,9 @@ import (
 	"maps"
 	"os"
 	"slices"
+	"strings"
 	"time"
+	"unicode"
 
 	"vouch/internal/device/entry"
 	"vouch/internal/device/finished"
@@ -41,8 +43,10 @@ func (j *Judge) Open(h *Handle) {
 		h.Use = &Use{Use: finished.Open(n.Number(), finished.ID(h.Opener), watch, j.cfg.Stopwatch()), opened: j.tick()}
 		h.Use.program, h.Use.byIgnoredName = j.Program(h.Opener), j.opensByIgnoredName(h)
 		j.copiers.MovedOn(finished.ID(h.Opener))
-		j.cfg.Aftermath.MovedOn(finished.ID(h.Opener))
-		j.cfg.Aftermath.MovedOn(finished.ID(h.Use.program.Parent()))
+		if MoverTo(h.Opener, string(j.entryOf(n).GetPlace().GetName()), h.Flags) != 0 {
+			j.cfg.Aftermath.MovedOn(finished.ID(h.Opener))
+			j.cfg.Aftermath.MovedOn(finished.ID(h.Use.program.Parent()))
+		}
 		if h.Flags&os.O_TRUNC != 0 && j.savedSize(n) > 0 {
 			h.Use.NoteEmptied()
 		}
@@ -50,6 +54,21 @@ func (j *Judge) Open(h *Handle) {
 		maps.DeleteFunc(j.unread, func(_ tree.Key, moved uint64) bool { return moved == n.Number() })
 	}
 	j.noteHeldInputs(h)
+}
+
+var failureWords = strings.Fields("log logs err stderr error errors crash traceback failed failure failures")
+
+// MoverTo returns a process that opens a file to write, or zero if that is no sign that it has gone on: it may be telling of its failure.
+func MoverTo(p Process, name string, flags int) Process {
+	for word := range strings.FieldsFuncSeq(strings.ToLower(name), func(c rune) bool { return !unicode.IsLetter(c) }) {
+		if slices.Contains(failureWords, word) {
+			return 0
+		}
+	}
+	if flags&os.O_APPEND != 0 {
+		return 0
+	}
+	return p
 }
 
 // Mislead hears that a read or another call of a process has failed through the fault of this device.
@@ -189,13 +208,15 @@ func (j *Judge) describeSave(h *Handle) finished.Save {
 // Misgiving is the reason to mark what a handle has written, if its programs give one.
 func (j *Judge) Misgiving(h *Handle) string { return h.Use.Misgiving(j.describeSave(h)) }
 
-// End takes Release's last verdict, once the handle has left its inode's. Unless the client is stopping, it goes on watching the programs.
-func (j *Judge) End(h *Handle, verdict finished.Verdict, isStopping bool) {
+// IfCutOff is the reason to mark it if the client stops between Mark and End, if there is one.
+func (j *Judge) IfCutOff(h *Handle) string { return h.Use.IfCutOff(j.describeSave(h)) }
+
+// End takes Release's last verdict, once the handle has left its inode's. It goes on watching the programs.
+func (j *Judge) End(h *Handle, verdict finished.Verdict) {
 	if verdict.Outcome == finished.Finished && h.isJudged() {
 		marks, save := &h.Inode.Draft().Marks, j.describeSave(h)
-		if marks.Add(h.Use.Misgiving(save)); !isStopping {
-			j.cfg.Aftermath.Follow(h.Use.Use, save, marks.Add)
-		}
+		marks.Add(h.Use.Misgiving(save))
+		j.cfg.Aftermath.Follow(h.Use.Use, save, marks.Add)
 	}
 	if h.Use != nil {
 		h.Use.End()

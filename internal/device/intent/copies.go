@@ -118,7 +118,7 @@ func (j *Judge) mayUnstashOver(p *seen.Program, command finished.Command, e tree
 func (j *Judge) noteSources(n Inode, w *Draft) {
 	for _, e := range j.entriesOf(n) {
 		if w.isUnheld {
-			j.core.SetMadeFromHeld(e.Key)
+			j.core.Annotate(e.Key, func(saved *entry.Stored) { saved.MadeFromHeld = true })
 		}
 		for _, t := range j.ledger.Traces() {
 			if t.File == e.ID && !t.IsSucceeded {
@@ -127,11 +127,39 @@ func (j *Judge) noteSources(n Inode, w *Draft) {
 			}
 		}
 	}
+	j.cfg.Aftermath.Sealed(j.entryOf(n))
+	delete(j.unjudged, n.Number())
 	for _, input := range w.inputs {
+		j.awaitVerdict(n, input)
+	}
+}
+
+// awaitVerdict has an inode's last save share the fate of a draft that it was made from.
+func (j *Judge) awaitVerdict(n Inode, input *Draft) {
+	mark := j.core.Marker(n)
+	if input.isUnfinished() {
+		mark(ofUnfinished, true)
+		return
+	}
+	for source := range j.core.Drafts() {
+		if source.Draft() != input {
+			continue
+		}
 		if input.heirs == nil {
 			input.heirs = map[uint64]func(string, bool){}
 		}
-		input.heirs[n.Number()] = j.core.Marker(n)
+		row := j.cfg.Aftermath.AwaitSource(j.entryOf(n))
+		inode := n.Number()
+		j.unjudged[inode] = append(j.unjudged[inode], input)
+		input.heirs[inode] = func(reason string, holds bool) {
+			if j.unjudged[inode] = slices.DeleteFunc(j.unjudged[inode], func(w *Draft) bool { return w == input }); len(j.unjudged[inode]) == 0 {
+				delete(j.unjudged, inode)
+			}
+			if row.Delete(); holds {
+				mark(reason, true)
+				row.MarkIfMoved(reason)
+			}
+		}
 	}
 }
 
@@ -141,7 +169,8 @@ func (j *Judge) noteInputs(h *Handle, save finished.Save) {
 	if !u.FollowsItsInput(save) || e.Entry == nil {
 		return
 	}
-	if w.inputs = append(w.inputs, u.inputs...); u.idleReader != nil && !u.idleReader.Edits(j.TargetOf(e)) {
+	w.inputs = append(slices.DeleteFunc(w.inputs, func(input *Draft) bool { return slices.Contains(u.inputs, input) }), u.inputs...)
+	if u.idleReader != nil && !u.idleReader.Edits(j.TargetOf(e)) {
 		w.Marks.Add(held.ReadEarlier)
 	}
 }

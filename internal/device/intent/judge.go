@@ -13,6 +13,7 @@ import (
 
 	"vouch/internal/clock"
 	"vouch/internal/device/aftermath"
+	"vouch/internal/device/entry"
 	"vouch/internal/device/finished"
 	"vouch/internal/device/index"
 	"vouch/internal/device/rulebook"
@@ -40,7 +41,8 @@ type Core interface {
 	// SetOrigin records the colleague's content that a file's save is built on, and when that arrived.
 	SetOrigin(k tree.Key, builtOn seen.Sum, arrivedNs int64)
 	SetIgnored(k tree.Key, ignored bool)
-	SetMadeFromHeld(tree.Key)
+	// Annotate changes what only this device knows of a file's last save.
+	Annotate(tree.Key, func(*entry.Stored))
 	// UndoDeletion brings a file back, if its deletion has yet to be queued.
 	UndoDeletion(tree.Key)
 	// Marker returns what marks an inode's last save in a later transaction, or takes a reason back.

@@ -116,4 +116,7 @@ func (j *Judge) liveEntries() []seen.Entry {
 func (j *Judge) Prune() { j.seen.Prune() }
 
 // Close stores what the others know.
-func (j *Judge) Close() { j.seenFile.Close(j.liveEntries()) }
+func (j *Judge) Close() {
+	j.cfg.Aftermath.End(j.cfg.Stopwatch())
+	j.seenFile.Close(j.liveEntries())
+}

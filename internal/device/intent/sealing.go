@@ -59,9 +59,8 @@ func (j *Judge) HoldSave(n Inode, reason string) {
 }
 
 func (j *Judge) noteHold(n Inode, writer *seen.Program) {
-	lasts := func() bool { return n.Draft() != nil && n.Draft().Held != "" && j.isShared(n) }
 	if e := j.entryOf(n); writer != nil && n.Draft().Held != held.ForJournal {
-		j.holds.Note(held.Hold{Inode: n.Number(), Name: string(e.Place.Name), Writer: writer, Lasts: lasts, File: e.ID})
+		j.ledger.NoteHold(n.Number(), held.Hold{Name: string(e.Place.Name), Writer: writer.Work(), File: e.ID})
 	}
 }
 
@@ -80,26 +79,24 @@ func (j *Judge) MarkSave(n Inode, w *Draft) {
 		return
 	}
 	j.noteSources(n, w)
-	if j.holds.NoteSave(n.Number(), entries[0].ID); shape.ProvesWhole && !shape.IsComplete {
-		return
-	}
+	j.ledger.NoteSave(n.Number(), entries[0].ID)
 	mark, name := j.core.Marker(n), string(entries[0].Place.Name)
 	if slices.ContainsFunc(entries, func(e tree.File) bool { return e.Unsent != nil }) {
 		w.Marks.Add(shape.Misgiving(name))
 		w.Marks.SendTo(func(reason string) {
-			// A complete file has had only a glance, so a failure that the whole wait would have seen still counts.
-			if _, isFailure := finished.LateVerdict(reason); isFailure || !shape.IsComplete {
+			// A format's end outweighs an end that was missed, and never a failure that was seen.
+			if !shape.ProvesWhole || finished.IsFailure(reason) {
 				mark(reason, true)
 			}
 		})
 	}
-	if w.LastUse == nil || w.Survey == nil || shape.IsComplete {
+	if w.LastUse == nil || w.Survey == nil {
 		return
 	}
-	save := aftermath.Save{Inode: n.Number(), Writer: w.LastUse.program}
+	save := aftermath.Save{Key: entries[0].Key, Inode: n.Number(), Writer: w.LastUse.program}
 	if shape.MayBeMarker(name) {
 		save.Mark = mark
-		j.holds.NoteMarker(save.Writer, j.isScript, mark)
+		j.noteMarker(save)
 	}
 	j.cfg.Aftermath.NoteSave(save)
 }
@@ -109,8 +106,23 @@ func (j *Judge) HeldLate(n Inode) {
 	writer, markers := j.cfg.Aftermath.Since(n.Number())
 	j.noteHold(n, writer)
 	for _, marker := range markers {
-		j.holds.NoteMarker(marker.Writer, j.isScript, marker.Mark)
+		j.noteMarker(marker)
 	}
+}
+
+// noteMarker takes a save that may be one.
+func (j *Judge) noteMarker(save aftermath.Save) {
+	if len(j.ledger.Holds()) == 0 || save.Writer.IsVersionControl() {
+		return
+	}
+	var earlier []*held.Hold
+	work := save.Writer.Work()
+	for n := range j.core.Drafts() {
+		if h := j.ledger.Holds()[n.Number()]; h != nil && n.Draft().Held != "" && work.GoesOnFrom(h.Writer, j.isScript) && j.isShared(n) {
+			earlier = append(earlier, h)
+		}
+	}
+	held.MarkAfter(earlier, save.Mark)
 }
 
 func (j *Judge) isScript(p Process) bool { return j.statusOf(p).Command.IsScript() }

@@ -22,7 +22,8 @@ import (
 
 type taint struct {
 	ledger *evidence.Ledger
-	holds  held.Holds
+	// unjudged has the drafts that each inode's last save was made from, until they are judged.
+	unjudged map[uint64][]*Draft
 	// readHeld are the held drafts that programs have opened to read.
 	readHeld map[Inode]*Draft
 	// reviews are those of the traces whose bytes are yet to be read to their end. Each returns once that is done.
@@ -31,7 +32,7 @@ type taint struct {
 
 func (j *Judge) newTaint() taint {
 	cfg := evidence.Config{Host: j.core, Index: j.cfg.Index, Table: j.cfg.Tables.Evidence, Disk: j.cfg.Homes.State, Look: j.look}
-	return taint{ledger: evidence.New(cfg), readHeld: map[Inode]*Draft{}, reviews: map[*held.Trace]func(){}}
+	return taint{ledger: evidence.New(cfg), unjudged: map[uint64][]*Draft{}, readHeld: map[Inode]*Draft{}, reviews: map[*held.Trace]func(){}}
 }
 
 // noteHeldInputs runs at each open, and pairs the readers of held files with the files that are open for writing.
@@ -61,7 +62,7 @@ func (j *Judge) noteHeldInputs(h *Handle) {
 func (j *Judge) noteHeldRead(h *Handle) {
 	j.readHeld[h.Inode] = h.Inode.Draft()
 	j.noteReader(h.Inode, j.place(h.Opener))
-	j.noteIntake(h, 0)
+	j.noteIntake(h, h.Inode.Draft(), 0)
 	for n := range j.core.Drafts() {
 		for output := range n.Handles() {
 			j.pairHeldInput(h, output)
@@ -74,9 +75,16 @@ func (j *Judge) noteOtherRead(h *Handle) {
 	if id := finished.ID(h.Opener); j.ledger.Intake(id).HasOutput() {
 		j.ledger.EndIntake(id)
 	}
+	sources := j.unjudged[h.Inode.Number()]
+	if w := h.Inode.Draft(); w != nil && w.LastUse != nil {
+		sources = slices.Concat(sources, w.LastUse.inputs)
+	}
+	for _, source := range sources {
+		j.noteIntake(h, source, source.Id)
+	}
 	if n := h.Inode; j.mayProveUnfinished(n) && n.Draft().Opener != h.Opener {
 		j.noteReader(n, j.place(h.Opener))
-		j.noteIntake(h, n.Draft().Id)
+		j.noteIntake(h, n.Draft(), n.Draft().Id)
 	} else if !j.ledger.IsEmpty() && j.savedOf(n).GetMadeFromHeld() {
 		j.noteIgnoredCopyRead(h)
 	}
@@ -106,11 +114,10 @@ func (j *Judge) mayProveUnfinished(n Inode) bool {
 }
 
 // noteIntake leaves out a program that is older than the file's writer: it was not started to work on that file.
-func (j *Judge) noteIntake(h *Handle, unjudged uint64) {
+func (j *Judge) noteIntake(h *Handle, w *Draft, unjudged uint64) {
 	if h.Use != nil || !j.mayLeave(h.Inode) {
 		return
 	}
-	w := h.Inode.Draft()
 	begunBy := w.BegunBy
 	if j.cfg.Self != 0 && (begunBy == 0 || w.LastUse == nil) { // The machine may have been started since.
 		self := j.Program(j.cfg.Self).Started()

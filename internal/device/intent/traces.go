@@ -140,20 +140,20 @@ func (j *Judge) judgeReaders(n Inode) {
 	}
 	heirs := w.heirs
 	w.heirs = nil
-	if j.ledger.NoteVerdict(w.Id, w.isUnfinished()); !w.isUnfinished() {
-		return
-	}
-	if w.trace.Serial == 0 && len(w.trace.Readers) > 0 {
+	if j.ledger.NoteVerdict(w.Id, w.isUnfinished()); w.isUnfinished() && w.trace.Serial == 0 && len(w.trace.Readers) > 0 {
 		j.takeBytes(n)
 	}
 	for _, inode := range slices.Sorted(maps.Keys(heirs)) {
-		heirs[inode](finished.Afterwards("the file that it was made from turned out to be unfinished"), true)
+		heirs[inode](ofUnfinished, w.isUnfinished())
 	}
 }
+
+var ofUnfinished = finished.Afterwards("the file that it was made from turned out to be unfinished")
 
 // EndDraft runs before a draft is taken from its inode, whatever its fate.
 func (j *Judge) EndDraft(n Inode) {
 	w := n.Draft()
+	j.ledger.EndHold(n.Number())
 	j.recallTrace(w)
 	if j.judgeReaders(n); w.trace == nil || w.trace.Serial == 0 {
 		return

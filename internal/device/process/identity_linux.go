@@ -101,14 +101,18 @@ func (w *watch) ErrorsGoTo() (inode uint64, known bool) {
 	return inode, err == nil
 }
 
-// MayHaveOpen asks no file system anything. It needs the right to trace the process.
-func (w *watch) MayHaveOpen(inode uint64) bool {
+// MayHaveOpen and HasOpen ask no file system anything. They need the right to trace the process.
+func (w *watch) MayHaveOpen(inode uint64) bool { return w.hasOpen(inode, true) }
+
+func (w *watch) HasOpen(inode uint64) bool { return w.hasOpen(inode, false) }
+
+func (w *watch) hasOpen(inode uint64, inDoubt bool) bool {
 	directory := fmt.Sprintf("/proc/%d/fdinfo/", w.id)
 	descriptors, err := os.ReadDir(directory)
-	return err != nil || slices.ContainsFunc(descriptors, func(fd fs.DirEntry) bool {
+	return err != nil && inDoubt || slices.ContainsFunc(descriptors, func(fd fs.DirEntry) bool {
 		info, err := os.ReadFile(directory + fd.Name())
 		number := statusField(info, "ino")
-		return !errors.Is(err, fs.ErrNotExist) && (number == "" || number == strconv.FormatUint(inode, 10))
+		return !errors.Is(err, fs.ErrNotExist) && (number == "" && inDoubt || number == strconv.FormatUint(inode, 10))
 	})
 }
 

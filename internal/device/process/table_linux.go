@@ -28,6 +28,9 @@ const remembered = 64
 
 // Table implements vfs.Processes.
 type Table struct {
+	// HasOtherUsers says that their programs can enter the mount too.
+	HasOtherUsers bool
+
 	mu sync.Mutex
 	// Reading an open file costs a quarter of opening one. It is tied to its
 	// thread, so it fails instead of describing another that got the same id.
@@ -198,13 +201,13 @@ func descriptorsOf(p vfs.Process) map[int]string {
 	return targets
 }
 
-// Running implements vfs.Processes. Only this user can enter the mount.
-func (*Table) Running() (running []vfs.Process) {
+// Running implements vfs.Processes.
+func (t *Table) Running() (running []vfs.Process) {
 	items, _ := os.ReadDir("/proc")
 	for _, item := range items {
 		var info unix.Stat_t
 		id, err := strconv.ParseUint(item.Name(), 10, 32)
-		if err == nil && unix.Stat("/proc/"+item.Name(), &info) == nil && int(info.Uid) == os.Geteuid() {
+		if err == nil && unix.Stat("/proc/"+item.Name(), &info) == nil && (t.HasOtherUsers || int(info.Uid) == os.Geteuid()) {
 			running = append(running, vfs.Process(id))
 		}
 	}

@@ -145,3 +145,18 @@ func TestProcessesAreSeenWithNoDescriptorLeft(t *testing.T) {
 	require.True(t, alive)
 	require.Zero(t, info)
 }
+
+func TestOtherUsersProgramsAreListedIfTheyMayEnter(t *testing.T) {
+	other := vfs.Process(1)
+	if os.Geteuid() == 0 {
+		child := exec.Command("sleep", "600")
+		child.SysProcAttr = &syscall.SysProcAttr{Credential: &syscall.Credential{Uid: 65534, Gid: 65534}}
+		require.NoError(t, child.Start())
+		defer func() { _, _ = child.Process.Kill(), child.Wait() }()
+		other = vfs.Process(child.Process.Pid)
+		require.Eventually(t, func() bool { return argumentsOf(other) != "" }, time.Minute, time.Millisecond)
+	}
+	table := newTable(t)
+	table.HasOtherUsers = true
+	require.Contains(t, table.Running(), other)
+}

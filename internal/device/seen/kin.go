@@ -20,12 +20,32 @@ func (p *Program) job() (line []*Program) {
 	return line
 }
 
-// GoesOnFrom reports whether p goes on with an earlier program's work: one of them is or started the other, or p is a later step of one script.
-func (p *Program) GoesOnFrom(earlier *Program, isScript func(Process) bool) bool {
-	theirs := earlier.job()
-	for i, ours := range p.job() {
-		if j := slices.IndexFunc(theirs, func(q *Program) bool { return q.process == ours.process && q.info.Stamp == ours.info.Stamp }); j >= 0 {
-			return i == 0 || j == 0 || p.info.Started >= earlier.info.Started && isScript(ours.process)
+// Work is what tells a program's job from others, also after a restart of the client. It is stored by its fields' names.
+type Work struct {
+	Started uint64
+	Line    []Runner // As in Program.job.
+}
+
+// Runner is a process, and its stamp.
+type Runner struct {
+	Process Process
+	Stamp   uint64
+}
+
+// Work stays true after any of them has ended.
+func (p *Program) Work() Work {
+	work := Work{Started: p.info.Started}
+	for _, q := range p.job() {
+		work.Line = append(work.Line, Runner{q.process, q.info.Stamp})
+	}
+	return work
+}
+
+// GoesOnFrom reports whether a program goes on with an earlier one's work: one of them is or started the other, or it is a later step of one script.
+func (w Work) GoesOnFrom(earlier Work, isScript func(Process) bool) bool {
+	for i, ours := range w.Line {
+		if j := slices.Index(earlier.Line, ours); j >= 0 {
+			return i == 0 || j == 0 || w.Started >= earlier.Started && isScript(ours.Process)
 		}
 	}
 	return false

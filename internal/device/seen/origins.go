@@ -16,16 +16,54 @@ type origin struct {
 
 // Leave hears that a program takes a file from its path.
 func (t *Table) Leave(target Target) {
-	if t.left.Remove(target.Path); target.Theirs != 0 {
-		was := origin{target.Theirs, target.Content, target.Arrived}
-		t.left.Add(target.Path, was)
-		t.left.Add(target.File, was) // Its directory may have left the path first.
+	was := origin{target.Theirs, target.Content, target.Arrived}
+	if t.noteLeft(target.Path, was); target.Theirs != 0 {
+		t.noteLeft(target.File, was) // Its directory may have left the path first.
 	}
+}
+
+// leftBy takes a path or a file, and is zero if no colleague's content has left that.
+func (t *Table) leftBy(by uint64) origin {
+	was, _ := t.left.Peek(by)
+	return cmp.Or(was, t.missedLeft[by])
+}
+
+func (t *Table) noteLeft(by uint64, was origin) {
+	if old := t.leftBy(by); old != was && old.theirs|was.theirs != 0 {
+		t.setLeft(by, was)
+		t.log(originEntry(by, was))
+	}
+}
+
+func (t *Table) setLeft(by uint64, was origin) {
+	t.left.Remove(by)
+	if delete(t.missedLeft, by); was.theirs != 0 {
+		t.left.Add(by, was)
+	}
+}
+
+func (t *Table) keepIfMissed(by uint64, was origin) {
+	if t.isMissedByAny(by, was) {
+		t.missedLeft[by] = was
+	}
+}
+
+func (t *Table) isMissedByAny(by uint64, was origin) bool {
+	for _, p := range t.programs {
+		if known := cmp.Or(p.byPath[by], p.byFile[by]); known != nil && !known.covers(Version{was.theirs, was.theirs}, Replace) {
+			return true
+		}
+	}
+	return false
+}
+
+func originEntry(by uint64, was origin) Entry {
+	return Entry{Kind: ofOrigin, Gaps: Gaps{Reads: was.arrived}, Record: Record{Path: by, Version: Version{was.content, was.theirs}}}
 }
 
 // LeftEqual is BuildsOn for a file that has just the bytes which left its path, whoever made it.
 func (t *Table) LeftEqual(target Target) (theirs Sum, arrived int64) {
-	if was, _ := t.left.Peek(target.Path); was.content == target.Content {
+	if was := t.leftBy(target.Path); was.content == target.Content {
 		return was.theirs, was.arrived
 	}
 	return 0, 0
@@ -34,7 +72,7 @@ func (t *Table) LeftEqual(target Target) (theirs Sum, arrived int64) {
 // BuildsOn returns the colleague's content in p's new file at a path, and when that arrived, or zeros.
 // It is what p had read there before that was deleted or moved away here, however long its save took.
 func (p *Program) BuildsOn(path uint64) (theirs Sum, arrived int64) {
-	if was, left := p.table.left.Peek(path); left && p.Known(Target{Path: path}).Theirs == was.theirs {
+	if was := p.table.leftBy(path); was.theirs != 0 && p.Known(Target{Path: path}).Theirs == was.theirs {
 		return was.theirs, was.arrived
 	}
 	return 0, 0
@@ -51,7 +89,7 @@ func (p *Program) Succeeds(t Target, isUnsent bool) Sum {
 		return 0
 	}
 	informant, _ := p.informant(Target{Path: t.Path})
-	if p.table.left.Contains(t.Path) {
+	if p.table.leftBy(t.Path).theirs != 0 {
 		for _, q := range p.table.programs {
 			q.missed(t) // Each must know before this file leaves the path too.
 		}
@@ -79,8 +117,8 @@ func (p *Program) missed(t Target) Sum {
 	known := p.byPath[t.Path]
 	known = cmp.Or(p.byFile[known.File], known)
 	for _, by := range []uint64{t.Path, known.File} {
-		if was, left := p.table.left.Peek(by); left && was.arrived > known.since && !known.covers(Version{was.theirs, was.theirs}, Replace) {
-			p.table.left.Add(known.File, was) // Other files may yet pass through the path.
+		if was := p.table.leftBy(by); was.theirs != 0 && was.arrived > known.since && !known.covers(Version{was.theirs, was.theirs}, Replace) {
+			p.table.noteLeft(known.File, was) // Other files may yet pass through the path.
 			return was.theirs
 		}
 	}

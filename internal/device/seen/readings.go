@@ -64,7 +64,7 @@ func (p *Program) readingsOf(t Target) readings {
 	return r
 }
 
-// noteReading reports whether p itself counts as having read the target. A person who has
+// noteReading records that p has read the target, and reports whether that counts for p itself. A person who has
 // it shown on a terminal chooses what replaces it, so that ends the hold of an old copy.
 func (p *Program) noteReading(t Target) (counts bool) {
 	if p.refresh(); p.info.OnlyLooks {
@@ -88,7 +88,10 @@ func (p *Program) noteReading(t Target) (counts bool) {
 	if p.info.Compares {
 		all.before = before
 	}
-	p.table.readings.Add(t.Path, all)
+	if counts {
+		p.put(t, recordOf(t, ByReading))
+	}
+	p.table.setReadings(t.Path, all)
 	return counts
 }
 
@@ -107,7 +110,7 @@ func (p *Program) BeginOverwrite(t Target) {
 		return
 	}
 	if r := p.readingsOf(t); p.chosen == t.File {
-		p.table.readings.Remove(t.Path)
+		p.table.setReadings(t.Path, pathReadings{})
 	} else if reader := r.behind(t); reader != nil {
 		p.source = reader.standIn(t)
 		all, _ := p.table.readings.Peek(t.Path)
@@ -116,7 +119,7 @@ func (p *Program) BeginOverwrite(t Target) {
 		}
 		r.copied.pass(reader, p.source)
 		r.last.pass(reader, p.source)
-		p.table.readings.Add(t.Path, pathReadings{now: r, copies: all.copies})
+		p.table.setReadings(t.Path, pathReadings{now: r, copies: all.copies})
 	}
 }
 
@@ -147,7 +150,7 @@ func (p *Program) standInKnowing(t Target, known Record) *Program {
 // noteMovedAway ends a mere look's hold on a path, if the content that it missed is kept elsewhere.
 func (t *Table) noteMovedAway(from Target) {
 	if all, _ := t.readings.Peek(from.Path); all.now.last.isBehind(from) {
-		t.readings.Add(from.Path, pathReadings{now: readings{copied: all.now.copied}, copies: all.copies})
+		t.setReadings(from.Path, pathReadings{now: readings{copied: all.now.copied}, copies: all.copies})
 	}
 }
 
@@ -160,5 +163,28 @@ func (p *Program) BeginRemoval(t Target) {
 		if old.isBehind(t) && (old.reader.info.Copies || old.reader.outlet() != kept) && old.reader.batch() == p.batch() && !p.Knows(t) {
 			p.source = old.reader
 		}
+	}
+}
+
+// setReadings logs a path's last copy, since that outlasts the client. A save over an unread one is marked without the rest.
+func (t *Table) setReadings(path uint64, all pathReadings) {
+	old, _ := t.readings.Peek(path)
+	if t.readings.Add(path, all); old.now.copied != all.now.copied {
+		t.log(copyEntry(path, all.now.copied))
+	}
+}
+
+func copyEntry(path uint64, copied reading) Entry {
+	known, knows := copied.reader.own(Target{Path: path})
+	if known.Path = path; !knows {
+		copied.at = 0
+	}
+	return Entry{Kind: ofCopy, Gaps: Gaps{Reads: copied.at}, Record: known}
+}
+
+func (t *Table) loadCopy(e Entry) {
+	if t.readings.Remove(e.Path); e.Gaps.Reads != 0 {
+		reader := (&Program{table: t}).standInKnowing(Target{Path: e.Path}, e.Record)
+		t.readings.Add(e.Path, pathReadings{now: readings{copied: reading{reader, min(e.Gaps.Reads, t.now())}}})
 	}
 }

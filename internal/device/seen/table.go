@@ -64,15 +64,16 @@ type Table struct {
 	now      func() int64
 	log      func(Entry)
 
-	programs  map[Process]*Program
-	pruneAt   int
-	searching bool                                 // See searcher.
-	ownSaves  *simplelru.LRU[uint64, Version]      // By file.
-	ways      *simplelru.LRU[uint64, []Way]        // By the path that they lead to.
-	misses    *simplelru.LRU[uint64, []*miss]      // By path.
-	readings  *simplelru.LRU[uint64, pathReadings] // By path.
-	savers    *simplelru.LRU[Sum, saver]
-	left      *simplelru.LRU[uint64, origin] // By path, and by file.
+	programs   map[Process]*Program
+	pruneAt    int
+	searching  bool                                 // See searcher.
+	ownSaves   *simplelru.LRU[uint64, Version]      // By file.
+	ways       *simplelru.LRU[uint64, []Way]        // By the path that they lead to.
+	misses     *simplelru.LRU[uint64, []*miss]      // By path.
+	readings   *simplelru.LRU[uint64, pathReadings] // By path.
+	savers     *simplelru.LRU[Sum, saver]
+	left       *simplelru.LRU[uint64, origin] // By path, and by file.
+	missedLeft map[uint64]origin              // Those that have made way there, while a running program has yet to read them.
 }
 
 // NewTable returns an empty table. now gives nanoseconds that only grow, and log hears each change.
@@ -82,11 +83,12 @@ func NewTable(describe func(Process) (ProcessInfo, bool), now func() int64, log 
 	misses, _ := simplelru.NewLRU[uint64, []*miss](maxMissedPaths, nil)
 	readings, _ := simplelru.NewLRU[uint64, pathReadings](maxReadPaths, nil)
 	savers, _ := simplelru.NewLRU[Sum, saver](maxOwnSaves, nil)
-	left, _ := simplelru.NewLRU[uint64, origin](2*maxOwnSaves, nil)
-	return &Table{
+	t := &Table{
 		describe: describe, now: now, log: log, programs: map[Process]*Program{},
-		ownSaves: ownSaves, ways: ways, misses: misses, readings: readings, savers: savers, left: left,
+		ownSaves: ownSaves, ways: ways, misses: misses, readings: readings, savers: savers, missedLeft: map[uint64]origin{},
 	}
+	t.left, _ = simplelru.NewLRU(2*maxOwnSaves, t.keepIfMissed)
+	return t
 }
 
 // Program returns the program that a process is, or is a plug-in of.
@@ -135,6 +137,7 @@ func (p *Program) is(info ProcessInfo, alive bool) bool {
 // Prune forgets the processes that have ended.
 func (t *Table) Prune() {
 	maps.DeleteFunc(t.programs, func(process Process, p *Program) bool { return !p.is(t.describe(process)) })
+	maps.DeleteFunc(t.missedLeft, func(by uint64, was origin) bool { return !t.isMissedByAny(by, was) })
 	t.pruneAt = 256 + 2*len(t.programs)
 }
 
@@ -192,7 +195,18 @@ type Entry struct {
 	Stamp   uint64
 	Gaps    Gaps
 	Record
+	Kind Kind
 }
+
+// Kind says what an Entry is about, if not what its other fields say. The values are stored.
+type Kind uint8
+
+const (
+	// ofOrigin has the path or file that a version has left in Path, and its arrival in Gaps.Reads.
+	ofOrigin Kind = iota + 1
+	// ofCopy has what the last program to copy from a path knew of it, if there is one, and in Gaps.Reads when.
+	ofCopy
+)
 
 func (p *Program) gapsEntry() Entry {
 	return Entry{Process: p.process, Stamp: p.info.Stamp, Gaps: p.gaps}
@@ -217,11 +231,8 @@ func saveEntry(file uint64, saved Version) Entry {
 // Load takes in the entries of an earlier run, in order, and leaves out those of processes that have ended.
 func (t *Table) Load(entries []Entry) {
 	for _, e := range entries {
-		if e.Process == 0 && e.Path != 0 {
-			t.setWay(e.Path, Way{e.File, e.Gaps.Reads, e.Gaps.Saves != 0})
-			continue
-		} else if e.Process == 0 {
-			t.ownSaves.Add(e.File, e.Version)
+		if e.Process == 0 {
+			t.loadOwn(e)
 			continue
 		}
 		switch p := t.find(e.Process, maxAncestors); {
@@ -232,6 +243,20 @@ func (t *Table) Load(entries []Entry) {
 		default:
 			p.gaps = e.Gaps
 		}
+	}
+}
+
+// loadOwn takes an entry that is no program's.
+func (t *Table) loadOwn(e Entry) {
+	switch {
+	case e.Kind == ofOrigin:
+		t.setLeft(e.Path, origin{e.Theirs, e.Content, e.Gaps.Reads})
+	case e.Kind == ofCopy:
+		t.loadCopy(e)
+	case e.Path != 0:
+		t.setWay(e.Path, Way{e.File, e.Gaps.Reads, e.Gaps.Saves != 0})
+	default:
+		t.ownSaves.Add(e.File, e.Version)
 	}
 }
 
@@ -258,6 +283,17 @@ func (t *Table) Entries() (entries []Entry) {
 		ways, _ := t.ways.Peek(to)
 		for _, way := range ways {
 			entries = append(entries, wayEntry(to, way))
+		}
+	}
+	for by, was := range t.missedLeft {
+		entries = append(entries, originEntry(by, was))
+	}
+	for _, by := range t.left.Keys() {
+		entries = append(entries, originEntry(by, t.leftBy(by)))
+	}
+	for _, path := range t.readings.Keys() {
+		if all, _ := t.readings.Peek(path); all.now.copied.reader != nil {
+			entries = append(entries, copyEntry(path, all.now.copied))
 		}
 	}
 	for _, file := range t.ownSaves.Keys() {

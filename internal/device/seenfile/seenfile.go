@@ -9,8 +9,8 @@
 //	magic  boot  run  written  complete  zeros
 //	16     8     8    8        1
 //
-//	process  stamp  gaps  path  file  content  theirs  revision  its file  glanced  deleted  source  zeros
-//	4        8      16    8     8     8        8       16        8         8        8        1
+//	process  stamp  gaps  path  file  content  theirs  revision  its file  glanced  deleted  source  kind  zeros
+//	4        8      16    8     8     8        8       16        8         8        8        1       1
 package seenfile
 
 import (
@@ -214,7 +214,7 @@ func appendEntry(data []byte, e seen.Entry) []byte {
 	for _, number := range [...]uint64{e.RevisionOf, uint64(e.Glanced), uint64(e.Deleted)} {
 		data = order.AppendUint64(data, number)
 	}
-	return endFrame(append(data, byte(e.Source)), start)
+	return endFrame(append(data, byte(e.Source), byte(e.Kind)), start)
 }
 
 func endFrame(data []byte, start int) []byte {

@@ -15,7 +15,7 @@ import (
 )
 
 var entries = []seen.Entry{
-	{Process: 1, Stamp: 2, Gaps: seen.Gaps{Reads: -3, Saves: 4}},
+	{Process: 1, Stamp: 2, Gaps: seen.Gaps{Reads: -3, Saves: 4}, Kind: 1},
 	{Process: 5, Stamp: 6, Record: seen.Record{
 		Path: 7, File: 8, Version: seen.Version{Content: 9, Theirs: 10}, Revision: seen.ID{11, 15: 12}, RevisionOf: 15, Glanced: 13, Deleted: 14, Source: seen.ByChild,
 	}},
