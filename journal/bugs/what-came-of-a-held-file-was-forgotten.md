@@ -20,4 +20,4 @@
 - **Weighed:** Marking alike text for good. A file that was held though whole, and discarded, would then mark every later edit that shortens it.
 - **Tests:** `TestNoStashedStumpIsForgotten`; `TestWhatComesOfAHeldFileIsHeldOrMarkedWhateverComesBetween`, which puts a restart, a crash and two hours into each of seven routes; `TestWhatFormat6KnewOfHeldFilesStillCounts`.
   Against the opposite error, `TestAnOldHeldFileCastsNoDoubtOnLaterEdits`.
-- **Cost:** Up to 2 KB in the index for each state of a held file that is read, for good, and a pass over those at each save. A device that has had none pays nothing.
+- **Cost:** Up to 2 KB in the index for each of up to 8 states of a held file that is read, for good, and a pass over those at each save. A device that has had none pays nothing.

@@ -132,7 +132,7 @@ func (w *Watch) resume(a *awaited) {
 		a.mark(a.Unseen(a.Boot != w.Boot))
 	default:
 		watch := func(id finished.ID) finished.Watch { return w.Processes.Watch(vfs.Process(id)) }
-		w.poll(w.Aftermath.Resume(a.Inode, a.Suspicion, watch, w.Stopwatch(), a.mark, a))
+		w.poll(w.Resume(a.Inode, a.Suspicion, watch, w.Stopwatch(), a.mark, a))
 		return
 	}
 	a.Delete()

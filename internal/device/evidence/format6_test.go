@@ -1,6 +1,7 @@
 package evidence
 
 import (
+	"context"
 	"strings"
 	"sync"
 	"testing"
@@ -17,8 +18,9 @@ import (
 
 type idleHost struct{}
 
-func (idleHost) Locked(work func()) { work() }
-func (idleHost) Review(func())      {}
+func (idleHost) Locked(work func())       { work() }
+func (idleHost) Spawn(func())             {}
+func (idleHost) Context() context.Context { return context.Background() }
 
 func TestWhatFormat6KnewOfHeldFilesStillCounts(t *testing.T) {
 	const table, half, stashed = tree.Table('S'), "the first half of a text", "0\n"

@@ -5,6 +5,7 @@
 package evidence
 
 import (
+	"context"
 	"encoding/json"
 	"iter"
 	"maps"
@@ -27,7 +28,8 @@ const (
 // Host is what a Ledger needs of the core, as in package tree.
 type Host interface {
 	Locked(func())
-	Review(func())
+	Spawn(func())
+	Context() context.Context
 }
 
 // Config is what a Ledger is made of.
@@ -99,9 +101,10 @@ func (l *Ledger) IsEmpty() bool { return len(l.traces) == 0 }
 // Add stores a trace, in the stead of any that its file has left with the same bytes.
 func (l *Ledger) Add(t *held.Trace) {
 	l.Clear(func(old *held.Trace) bool {
-		isSame := old.File == t.File && old.Name == t.Name && old.Writer == t.Writer && old.Equals(t.Print) && (old.IsHarmless || !t.IsHarmless)
+		isSame := old.File == t.File && old.Name == t.Name && old.Writer == t.Writer && old.Equals(t.Print) && (old.IsHarmless || !t.IsHarmless) &&
+			old.IsUnjudged == t.IsUnjudged && (!t.IsUnjudged || old.Draft == t.Draft)
 		if isSame {
-			t.IsStashed, t.IsCrowded = t.IsStashed || old.IsStashed, t.IsCrowded || old.IsCrowded
+			t.IsStashed, t.IsCrowded, t.Through = t.IsStashed || old.IsStashed, t.IsCrowded || old.IsCrowded, max(t.Through, old.Through)
 			for _, reader := range old.Readers {
 				t.NoteReader(reader)
 			}
@@ -111,13 +114,35 @@ func (l *Ledger) Add(t *held.Trace) {
 	l.serial++
 	t.Serial, l.traces = l.serial, append(l.traces, t)
 	l.Update(t)
+	l.foldStates(t)
+}
+
+// foldStates has a draft's smallest trace stand for those that there is no room for. One that is too short to tell by stands only for its like.
+func (l *Ledger) foldStates(latest *held.Trace) {
+	var states []*held.Trace
+	for _, t := range l.traces {
+		if t.Draft == latest.Draft && t.Draft != 0 && t.Size > 0 && (t.Size < held.ByChance) == (latest.Size < held.ByChance) {
+			states = append(states, t)
+		}
+	}
+	if len(states) <= held.MaxStates {
+		return
+	}
+	kept, folded := states[0], states[1]
+	if folded.Size < kept.Size {
+		kept, folded = folded, kept
+	}
+	kept.Through = max(kept.Through, folded.Through, folded.Size)
+	l.Update(kept)
+	l.Clear(func(t *held.Trace) bool { return t == folded })
 }
 
 // Update does nothing for a trace that is not stored.
 func (l *Ledger) Update(t *held.Trace) {
 	if t.Serial != 0 {
-		l.put(traceRows, t.Serial, t)
-		l.renewSpare()
+		if l.put(traceRows, t.Serial, t); !t.IsUnjudged {
+			l.renewSpare()
+		}
 	}
 }
 
@@ -126,8 +151,9 @@ func (l *Ledger) Clear(isGood func(*held.Trace) bool) {
 	l.traces = slices.DeleteFunc(l.traces, func(t *held.Trace) bool {
 		if isGood(t) {
 			l.cfg.Index.Delete(l.cfg.Table.Key(traceRows, t.Serial))
-			l.renewSpare()
-			t.Serial = 0
+			if t.Serial = 0; !t.IsUnjudged {
+				l.renewSpare()
+			}
 		}
 		return t.Serial == 0
 	})

@@ -7,7 +7,9 @@ import (
 	"io"
 	"os"
 	"slices"
+	"time"
 
+	"vouch/internal/clock"
 	"vouch/internal/device/held"
 	"vouch/internal/device/patient"
 )
@@ -17,28 +19,40 @@ const spareName = "traces"
 
 type spare struct{ isBehind, isBeingWritten bool }
 
-// renewSpare has it written once the transaction has ended. Changes that come meanwhile share the next writing.
+// renewSpare has it written after a pause, which grows with its size. All changes until then share that.
 func (l *Ledger) renewSpare() {
 	if l.spare.isBehind = true; l.spare.isBeingWritten {
 		return
 	}
 	l.spare.isBeingWritten = true
-	l.cfg.Host.Review(func() {
-		for isBehind := true; isBehind; {
-			_ = l.writeSpare(l.lines()) // The index has them, and the next change or start tries again.
-			l.cfg.Host.Locked(func() { isBehind, l.spare.isBeingWritten = l.spare.isBehind, l.spare.isBehind })
+	host, pause := l.cfg.Host, time.Second+time.Duration(len(l.traces))*5*time.Millisecond
+	host.Spawn(func() {
+		if !clock.Sleep(host.Context(), pause) {
+			return
 		}
+		var lines []byte
+		host.Locked(func() { lines = l.lines() })
+		_ = l.writeSpare(lines) // The index has them, and the next change or start tries again.
+		host.Locked(func() {
+			if l.spare.isBeingWritten = false; l.spare.isBehind {
+				l.renewSpare()
+			}
+		})
 	})
 }
 
-// lines runs with the core unlocked.
+// Close runs once the background work has ended.
+func (l *Ledger) Close() {
+	if l.spare.isBehind {
+		_ = l.writeSpare(l.lines()) // As above.
+	}
+}
+
 func (l *Ledger) lines() (lines []byte) {
-	l.cfg.Host.Locked(func() {
-		l.spare.isBehind = false
-		for _, row := range l.cfg.Index.From(l.cfg.Table.Key(traceRows), l.cfg.Table.Key(traceRows)) {
-			lines = append(append(lines, row...), '\n')
-		}
-	})
+	l.spare.isBehind = false
+	for _, row := range l.cfg.Index.From(l.cfg.Table.Key(traceRows), l.cfg.Table.Key(traceRows)) {
+		lines = append(append(lines, row...), '\n')
+	}
 	return lines
 }
 
@@ -64,7 +78,7 @@ func (l *Ledger) importSpare() {
 	defer file.Close()
 	lines, _ := io.ReadAll(io.NewSectionReader(file, 0, file.Size()))
 	for line := range bytes.Lines(lines) {
-		if t := new(held.Trace); json.Unmarshal(line, t) == nil {
+		if t := new(held.Trace); json.Unmarshal(line, t) == nil && !t.IsUnjudged {
 			t.Readers = slices.DeleteFunc(t.Readers, func(p held.Program) bool { return len(p.Line) == 0 })
 			l.Add(t)
 		}

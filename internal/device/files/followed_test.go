@@ -178,3 +178,18 @@ func TestOldTextMakesAConflictCopyWhateverComesBetween(t *testing.T) {
 		})
 	}
 }
+
+func TestAMarkerIsMarkedThoughItsScriptHasEndedByThen(t *testing.T) {
+	inBubble(t, func(t *testing.T, s *servers) {
+		a := s.join("a")
+		script := a.program()
+		fates.Store(script.process, finished.Status{Command: finished.Command{Executable: "bash"}})
+		script.tool("dump").open("data", overwrite).write(halfWords).closeAndExit(1)
+		a.wait()
+		marker := script.tool("touch").open("DONE", overwrite)
+		fates.Store(script.process, finished.ExitedWith(0))
+		marker.closeAndExit(0)
+		a.wait()
+		require.Contains(t, s.markOn("DONE"), "data")
+	})
+}

@@ -82,9 +82,21 @@ func (c *Core) create(p Process, directory Node, name string, flags int, mode fs
 	return c.lookedUp(e), number, nil
 }
 
+// moverTo is intent.MoverTo for a node. The core is not locked.
+func (c *Core) moverTo(p Process, number Node, flags int) Process {
+	if opensForWriting(flags) {
+		c.locked(func() {
+			if n := c.byNumber[number]; n != nil && len(c.awaited) > 0 {
+				p = intent.MoverTo(p, string(c.entryOf(n).view().GetPlace().GetName()), flags)
+			}
+		})
+	}
+	return p
+}
+
 // OpenFile takes the flags of os.OpenFile, O_TRUNC included.
 func (c *Core) OpenFile(p Process, number Node, flags int) (Handle, error) {
-	c.decideBeforeOpen(p, number, flags)
+	c.decideBeforeOpen(c.moverTo(p, number, flags), number, flags)
 	opened, err := c.lockToOpen(number, flags)
 	if err != nil {
 		return 0, err

@@ -65,7 +65,7 @@ func (v forIntent) BytesToCheck(n intent.Inode) io.ReaderAt {
 
 func (v forIntent) ConflictCopies(f *tree.Folder) []tree.File { return v.c.status.ConflictCopies(f) }
 
-func (v forIntent) IsOvertaken(e tree.File) bool { return v.c.status.IsOvertaken(e) }
+func (v forIntent) IsOvertaken(e tree.File) bool { return v.c.status.MayBeOvertaken(e) }
 
 func (v forIntent) SetOrigin(k tree.Key, builtOn seen.Sum, arrivedNs int64) {
 	e := v.file(k)

@@ -102,3 +102,18 @@ func TestChoosingAConflictCopyCoversOnlyWhatItLostToOrWasRead(t *testing.T) {
 		})
 	}
 }
+
+func TestChoosingAConflictCopyAfterALostIndexCoversOnlyWhatWasRead(t *testing.T) {
+	inBubble(t, func(t *testing.T, s *servers) {
+		winner, loser, copied := afterARace(s)
+		winner.write("doc", "the second act")
+		settle(winner, loser)
+		loser.kill()
+		require.NoError(t, loser.disk.Destroy("index"))
+		loser.comeBack()
+		loser.wait()
+		loser.rename(copied, "doc")
+		settle(loser, winner)
+		require.Equal(t, 1, winner.Status().Doubted)
+	})
+}

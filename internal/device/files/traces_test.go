@@ -292,3 +292,70 @@ func TestAStashedStumpThatGitChangesComesBackHeld(t *testing.T) {
 		require.Equal(t, goodWords, s.join("b").read("doc"))
 	})
 }
+
+func TestAnIntakeEndsOnlyAtAnInputAfterAnOutput(t *testing.T) {
+	inBubble(t, func(t *testing.T, s *servers) {
+		a := withHeldText(s, halfWords)
+		batch := a.program()
+		batch.read("doc")
+		for _, output := range []string{"first", "second"} {
+			batch.read("other")
+			batch.write(output, "made")
+		}
+		a.wait()
+		require.NotContains(t, s.story(), "first=made")
+		require.Contains(t, s.story(), "second=made")
+	})
+}
+
+func TestAHeldFileThatGrowsLeavesFewTracesAndNoStateEscapes(t *testing.T) {
+	inBubble(t, func(t *testing.T, s *servers) {
+		a := withHeldText(s, "\x00"+halfWords)
+		var states []string
+		for i := range 100 {
+			a.program().open("doc", os.O_WRONLY|os.O_APPEND).atEnd().write(noise(byte(i), 9)).closeAndExit(0)
+			a.wait()
+			states = append(states, a.read("doc"))
+		}
+		a.stop()
+		a.comeBack()
+		info, err := a.fs.Lstat("traces")
+		require.NoError(t, err)
+		require.Less(t, info.Size(), int64(8<<10))
+		a.write("other", states[50])
+		a.write("unrelated", noise(1, len(states[50])))
+		a.wait()
+		require.NotEmpty(t, s.markOn("other"))
+		require.Empty(t, s.markOn("unrelated"))
+	})
+}
+
+func TestWhatWasReadOfAnOpenFileComesBackHeldIfThatIsTorn(t *testing.T) {
+	acrossInterruptions(t, func(t *testing.T, s *servers, interrupt func(*member)) {
+		a := withGoodDoc(s)
+		f, first := a.program().open("doc", overwrite).write("\x00"+halfWords), a.Core
+		copied := a.read("doc")
+		f.write(", and more")
+		if interrupt(a); a.Core == first {
+			f.die()
+		}
+		a.write("other", copied)
+		a.wait()
+		require.Equal(t, tree{"doc": goodWords}, s.join("b").tree())
+	})
+}
+
+func TestAcceptingANamesakeFreesNoStashedStump(t *testing.T) {
+	inBubble(t, func(t *testing.T, s *servers) {
+		a := withHeldText(s, "")
+		a.git("stash").read("doc")
+		a.git("reset").open("doc", overwrite).write(goodWords).closeAndExit(0)
+		a.mkdir("d")
+		a.program().open("d/doc", overwrite).closeAndExit(1)
+		a.wait()
+		require.NoError(t, a.Accept("shared/d/doc"))
+		a.git("stash").open("doc", overwrite).closeAndExit(0)
+		a.wait()
+		require.Equal(t, goodWords, s.join("b").read("doc"))
+	})
+}

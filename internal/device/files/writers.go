@@ -12,7 +12,6 @@ import (
 	"vouch/internal/clock"
 	"vouch/internal/device/aftermath"
 	"vouch/internal/device/finished"
-	"vouch/internal/device/intent"
 	"vouch/internal/device/report"
 	"vouch/internal/device/timings"
 )
@@ -149,11 +148,6 @@ func (c *Core) decideBefore(mover Process, subjects func() []*node) {
 
 func (c *Core) decideBeforeOpen(p Process, number Node, flags int) {
 	if flags&(os.O_WRONLY|os.O_RDWR|os.O_TRUNC) != 0 {
-		c.locked(func() {
-			if n := c.byNumber[number]; n != nil && len(c.awaited) > 0 {
-				p = intent.MoverTo(p, string(c.entryOf(n).view().GetPlace().GetName()), flags)
-			}
-		})
 		c.decideBefore(p, func() []*node { return []*node{c.byNumber[number]} })
 	}
 }

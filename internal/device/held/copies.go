@@ -26,10 +26,10 @@ type Program struct {
 	Line  []finished.ID // Itself, and then its nearest ancestors.
 	Group finished.ID   // A shell at a prompt makes one for each command line.
 	// IsVersionControl hands bytes on to its later runs, as a stash does.
-	IsVersionControl bool
-	Unstashes        bool // Or may, since its verb is not known.
+	IsVersionControl bool `json:",omitempty"`
+	Unstashes        bool `json:"-"` // Or may, since its verb is not known.
 	// Copies is cp or mv. A reader that is one, and has written nothing here, has made a copy outside, which another may bring back.
-	Copies bool
+	Copies bool `json:",omitempty"`
 }
 
 // worksWith reports programs that may hand bytes on: one and its ancestor, or two steps of one pipeline or script.

@@ -50,16 +50,23 @@ type Trace struct {
 	IsCrowded bool           `json:",omitempty"` // It has had more readers than are listed.
 	IsStashed bool           `json:",omitempty"` // Version control has read it, and hands it on to its later runs.
 	// IsHarmless has bytes that are whole, or judged by their format or journal. Only a copy that its readers make is held.
-	IsHarmless  bool  `json:",omitempty"`
-	Ended       int64 `json:",omitempty"` // When the file stopped having these bytes, in nanoseconds.
+	IsHarmless bool  `json:",omitempty"`
+	Ended      int64 `json:",omitempty"` // When the file stopped having these bytes, in nanoseconds.
+	// Through is the largest size of the later states that it stands for, since their own traces have made way.
+	Through     int64 `json:",omitempty"`
+	IsUnjudged  bool  `json:",omitempty"` // It is still being written, and counts for nothing yet.
 	IsDeleted   bool  `json:",omitempty"`
 	IsSucceeded bool  `json:",omitempty"` // It cannot be why its file's next save is shorter.
 }
 
 const (
+	// MaxStates of one draft have traces of their own.
+	MaxStates  = 8
 	maxReaders = 64
-	// byChance is the size below which unrelated files are often equal.
-	byChance = 16
+	// maxSiblings of one script stand for all its steps.
+	maxSiblings = 4
+	// ByChance is the size below which unrelated files are often equal.
+	ByChance = 16
 	// lately is how long after its end any save that is like a trace is marked. After that, only one that blindly shortens a file is.
 	lately = int64(time.Hour)
 )
@@ -68,6 +75,14 @@ const (
 func (t *Trace) NoteReader(reader Program) {
 	t.IsStashed = t.IsStashed || reader.IsVersionControl
 	t.Readers = append(slices.DeleteFunc(t.Readers, func(p Program) bool { return p.Line[0] == reader.Line[0] }), reader)
+	siblings := 0
+	for i, p := range slices.Backward(t.Readers) {
+		if len(p.Line) > 1 && p.Group == reader.Group && slices.Equal(p.Line[1:], reader.Line[1:]) && p.Copies == reader.Copies {
+			if siblings++; siblings > maxSiblings {
+				t.Readers = slices.Delete(t.Readers, i, i+1)
+			}
+		}
+	}
 	if len(t.Readers) > maxReaders {
 		t.Readers, t.IsCrowded = t.Readers[1:], true
 	}
@@ -91,8 +106,9 @@ func (t *Trace) WasReadFor(p Program) bool {
 type Save struct {
 	Writing
 	By             Program
-	ChecksItsInput bool // Its program's own reads are no source of it.
-	IsEdit         bool // Its program has read or saved the file.
+	ChecksItsInput bool            // Its program's own reads are no source of it.
+	IsEdit         bool            // Its program has read or saved the file.
+	Starts         map[int64]Print // Of its first bytes, by their number.
 	Began, Now     int64
 }
 
@@ -108,10 +124,15 @@ type Finding struct {
 // Weigh is the one rule for a save that may come of a held file. What could not be read counts as equal.
 func (t *Trace) Weigh(s *Save) Finding {
 	var found Finding
-	if s.Size == 0 && t.Size == 0 {
+	switch {
+	case t.IsUnjudged:
+		return found
+	case s.Size == 0 && t.Size == 0:
 		found = t.weighEmpty(s)
-	} else if t.MayEqual(s.Print) {
+	case t.MayEqual(s.Print):
 		found = t.weighEqual(s)
+	case t.MayStandFor(s) && (t.MayEqual(s.Starts[t.Size]) || t.Through == t.Size && t.isRecent(s) && !s.IsEdit):
+		found.Misgiving = MayBeCopy
 	}
 	switch {
 	case found != Finding{}:
@@ -134,7 +155,7 @@ func (t *Trace) weighEqual(s *Save) Finding {
 	case t.reaches(s) && (isSure || t.isRecent(s)), t.IsStashed && s.By.IsVersionControl && (isSure || s.By.Unstashes):
 		return Finding{IsCopy: true}
 	case t.IsHarmless && (!t.IsCrowded || !t.isRecent(s)):
-	case isSure && (t.IsHarmless || s.Size < byChance || t.isRerun(s)):
+	case isSure && (t.IsHarmless || s.Size < ByChance || t.isRerun(s)):
 		return Finding{Misgiving: MadeAgain}
 	case isSure:
 		return Finding{IsCopy: true}
@@ -158,6 +179,11 @@ func (t *Trace) weighEmpty(s *Save) Finding {
 	return Finding{}
 }
 
+// MayStandFor reports whether Weigh looks at a save's start, since it may be one of the states that have made way.
+func (t *Trace) MayStandFor(s *Save) bool {
+	return !t.IsHarmless && t.Through > 0 && t.Size <= s.Size && s.Size <= t.Through && !t.isRerun(s)
+}
+
 // MayReturnTo reports whether a save's program may bring it back to that file, whatever its bytes. A stash follows a file through any rename.
 func (t *Trace) MayReturnTo(s *Save) bool {
 	return t.IsStashed && s.By.IsVersionControl && (t.isAt(s) || s.By.Unstashes)
@@ -175,7 +201,8 @@ func (t *Trace) NeedsText(s *Save) bool {
 
 // IsClearedBy reports whether a person who accepts a save vouches for these bytes.
 func (t *Trace) IsClearedBy(s *Save) bool {
-	return t.MayEqual(s.Print) && (t.isAt(s) || s.Size > 0 && (t.Equals(s.Print) || t.Sum == 0))
+	isOwn := t.File == s.File || t.File == 0 && t.Name == s.Name // Format 6 knew only the name.
+	return t.Draft == s.Draft && !t.IsStashed || t.MayEqual(s.Print) && (isOwn || s.Size > 0 && (t.Equals(s.Print) || t.Sum == 0))
 }
 
 func (t *Trace) isAt(s *Save) bool     { return t.File == s.File || t.Name == s.Name }

@@ -37,6 +37,10 @@ func (j *Judge) asSave(n Inode) *held.Save {
 	read(mayEqual, func() { s.Print = held.PrintOf(source, s.Size) })
 	read(mayEqual, func() { s.Sum = held.SumOf(source, s.Size) })
 	read(func(t *held.Trace) bool { return t.NeedsText(s) }, func() { s.Text = held.LikenessOf(source, s.Size) })
+	s.Starts = map[int64]held.Print{}
+	for _, t := range slices.DeleteFunc(slices.Clone(j.ledger.Traces()), func(t *held.Trace) bool { return !t.MayStandFor(s) }) {
+		j.whileEnding(w, func() { j.core.Unlocked(func() { s.Starts[t.Size] = held.PrintOf(source, t.Size) }) })
+	}
 	j.awaitSums(w, s)
 	return s
 }

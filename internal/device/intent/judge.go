@@ -32,7 +32,7 @@ type Core interface {
 	// EndOfCopy returns the last revision of the conflict copy whose bytes a file shows, or nil.
 	EndOfCopy(tree.Key) []byte
 	ConflictCopies(*tree.Folder) []tree.File
-	// IsOvertaken reports one whose original has had a colleague's save since.
+	// IsOvertaken reports one whose original may have had a colleague's save since.
 	IsOvertaken(tree.File) bool
 	// HasShownFallback reports a file whose last whole revision has been listed beside it.
 	HasShownFallback(tree.Key) bool

@@ -118,5 +118,6 @@ func (j *Judge) Prune() { j.seen.Prune() }
 // Close stores what the others know.
 func (j *Judge) Close() {
 	j.cfg.Aftermath.End(j.cfg.Stopwatch())
+	j.ledger.Close()
 	j.seenFile.Close(j.liveEntries())
 }

@@ -60,7 +60,7 @@ func (j *Judge) HoldSave(n Inode, reason string) {
 
 func (j *Judge) noteHold(n Inode, writer *seen.Program) {
 	if e := j.entryOf(n); writer != nil && n.Draft().Held != held.ForJournal {
-		j.ledger.NoteHold(n.Number(), held.Hold{Name: string(e.Place.Name), Writer: writer.Work(), File: e.ID})
+		j.ledger.NoteHold(n.Number(), held.Hold{Name: string(e.Place.Name), Writer: writer.Work(j.isScript), File: e.ID})
 	}
 }
 
@@ -116,13 +116,17 @@ func (j *Judge) noteMarker(save aftermath.Save) {
 		return
 	}
 	var earlier []*held.Hold
-	work := save.Writer.Work()
+	work := save.Writer.Work(nil)
 	for n := range j.core.Drafts() {
-		if h := j.ledger.Holds()[n.Number()]; h != nil && n.Draft().Held != "" && work.GoesOnFrom(h.Writer, j.isScript) && j.isShared(n) {
+		if h := j.ledger.Holds()[n.Number()]; h != nil && n.Draft().Held != "" && work.GoesOnFrom(h.Writer) && j.isShared(n) {
 			earlier = append(earlier, h)
 		}
 	}
 	held.MarkAfter(earlier, save.Mark)
 }
 
-func (j *Judge) isScript(p Process) bool { return j.statusOf(p).Command.IsScript() }
+// isScript is true of one that has gone.
+func (j *Judge) isScript(p Process) bool {
+	status := j.statusOf(p)
+	return status.Command.IsScript() || status.State == finished.Unknown && status.Missed
+}

@@ -46,7 +46,7 @@ func (j *Judge) traceOf(n Inode) *held.Trace {
 // recallTrace finds the one that an earlier run has stored.
 func (j *Judge) recallTrace(w *Draft) {
 	for _, t := range slices.Backward(j.ledger.Traces()) {
-		if w.trace != nil || w.Held == "" {
+		if w.trace != nil || w.Held == "" && w.LastUse != nil {
 			return
 		} else if t.Draft == w.Id {
 			w.trace = t
@@ -55,12 +55,13 @@ func (j *Judge) recallTrace(w *Draft) {
 }
 
 func (j *Judge) noteReader(n Inode, reader held.Program) {
-	if n.Draft().StaysHeld() {
+	w := n.Draft()
+	j.traceOf(n).NoteReader(reader)
+	// Most drafts that are not held have been closed, and get their verdict in a moment with the bytes that they have now.
+	if w.StaysHeld() || w.printedAt != w.Changes+1 && w.LastUse != nil && w.LastUse.MayGoOn() {
 		j.takeBytes(n)
 	}
-	t := j.traceOf(n)
-	t.NoteReader(reader)
-	j.ledger.Update(t)
+	j.ledger.Update(w.trace)
 }
 
 // takeBytes stores a trace of what a draft has now, unless there is one. Its readers may have it open still.
@@ -74,18 +75,24 @@ func (j *Judge) takeBytes(n Inode) {
 	if n.Orphan() == nil {
 		t.Writing = j.writingOf(n)
 	}
-	hasLastSave := !w.Truncated && !w.InPlace && size >= t.SizeBefore
-	t.Print, t.IsSucceeded = held.PrintOf(source, size), hasLastSave || w.Held == "" || w.LacksItsEnd() || w.Held == held.ForJournal
+	t.Print, t.IsSucceeded = held.PrintOf(source, size), !w.mayShorten(size, t.SizeBefore)
 	if t.IsHarmless = w.Recovery != entry.Recovery_UNRECOVERABLE || w.LacksItsEnd() || n.Orphan() == nil && !j.mayLeave(n); !t.IsHarmless {
 		t.Text = held.LikenessOf(source, size)
 	}
 	if last.Ended, last.Readers = j.tick(), nil; last.Text.MayComeOf(t.Text) {
 		last.Text = held.Likeness{}
 	}
+	t.IsUnjudged = !w.isUnfinished()
 	j.ledger.Update(last)
 	j.ledger.Add(t)
-	w.trace, w.printedAt = t, w.Changes+1
-	j.reviewBytes(n, t)
+	if w.trace, w.printedAt = t, w.Changes+1; !t.IsUnjudged {
+		j.reviewBytes(n, t)
+	}
+}
+
+// mayShorten reports whether a held draft may be why its file's next save is shorter.
+func (w *Draft) mayShorten(size, sizeBefore int64) bool {
+	return (w.Truncated || w.InPlace || size < sizeBefore) && w.Held != "" && !w.LacksItsEnd() && w.Held != held.ForJournal
 }
 
 // reviewBytes reads all of them in the background. If they equal the last save, they can do no harm.
@@ -135,9 +142,10 @@ func (w *Draft) isUnfinished() bool {
 // judgeReaders runs at a draft's verdict, which holds for what programs have made of it meanwhile.
 func (j *Judge) judgeReaders(n Inode) {
 	w := n.Draft()
-	if w.trace == nil {
+	if j.recallTrace(w); w.trace == nil {
 		return
 	}
+	j.judgeTraces(n)
 	heirs := w.heirs
 	w.heirs = nil
 	if j.ledger.NoteVerdict(w.Id, w.isUnfinished()); w.isUnfinished() && w.trace.Serial == 0 && len(w.trace.Readers) > 0 {
@@ -148,13 +156,30 @@ func (j *Judge) judgeReaders(n Inode) {
 	}
 }
 
+// judgeTraces has those that were taken while a draft was open count, or go.
+func (j *Judge) judgeTraces(n Inode) {
+	w := n.Draft()
+	j.ledger.Clear(func(t *held.Trace) bool {
+		isMereStart := t.Size < held.ByChance && !t.IsStashed && (t != w.trace || w.printedAt != w.Changes+1) // Every save begins so.
+		return t.IsUnjudged && t.Draft == w.Id && (!w.isUnfinished() || isMereStart)
+	})
+	for _, t := range j.ledger.Traces() {
+		if !t.IsUnjudged || t.Draft != w.Id {
+			continue
+		}
+		t.IsUnjudged, t.IsSucceeded = false, !w.mayShorten(t.Size, t.SizeBefore)
+		if j.ledger.Update(t); t == w.trace && w.printedAt == w.Changes+1 {
+			j.reviewBytes(n, t)
+		}
+	}
+}
+
 var ofUnfinished = finished.Afterwards("the file that it was made from turned out to be unfinished")
 
 // EndDraft runs before a draft is taken from its inode, whatever its fate.
 func (j *Judge) EndDraft(n Inode) {
 	w := n.Draft()
 	j.ledger.EndHold(n.Number())
-	j.recallTrace(w)
 	if j.judgeReaders(n); w.trace == nil || w.trace.Serial == 0 {
 		return
 	}

@@ -23,7 +23,8 @@ func (p *Program) job() (line []*Program) {
 // Work is what tells a program's job from others, also after a restart of the client. It is stored by its fields' names.
 type Work struct {
 	Started uint64
-	Line    []Runner // As in Program.job.
+	Line    []Runner  // As in Program.job.
+	Scripts []Process `json:",omitempty"` // Those of them whose children are steps of one job.
 }
 
 // Runner is a process, and its stamp.
@@ -32,20 +33,23 @@ type Runner struct {
 	Stamp   uint64
 }
 
-// Work stays true after any of them has ended.
-func (p *Program) Work() Work {
+// Work stays true after any of them has ended. isScript may be nil.
+func (p *Program) Work(isScript func(Process) bool) Work {
 	work := Work{Started: p.info.Started}
 	for _, q := range p.job() {
 		work.Line = append(work.Line, Runner{q.process, q.info.Stamp})
+		if isScript != nil && isScript(q.process) {
+			work.Scripts = append(work.Scripts, q.process)
+		}
 	}
 	return work
 }
 
 // GoesOnFrom reports whether a program goes on with an earlier one's work: one of them is or started the other, or it is a later step of one script.
-func (w Work) GoesOnFrom(earlier Work, isScript func(Process) bool) bool {
+func (w Work) GoesOnFrom(earlier Work) bool {
 	for i, ours := range w.Line {
 		if j := slices.Index(earlier.Line, ours); j >= 0 {
-			return i == 0 || j == 0 || w.Started >= earlier.Started && isScript(ours.Process)
+			return i == 0 || j == 0 || w.Started >= earlier.Started && slices.Contains(earlier.Scripts, ours.Process)
 		}
 	}
 	return false

@@ -121,6 +121,7 @@ func (p *Program) Read(t Target) {
 	if p.lastRead = nil; !p.noteReading(t) {
 		return
 	}
+	p.put(t, recordOf(t, ByReading))
 	p.noteViewing(t)
 	for _, l := range p.listeners() {
 		switch old, knows := l.own(t); {

@@ -64,7 +64,7 @@ func (p *Program) readingsOf(t Target) readings {
 	return r
 }
 
-// noteReading records that p has read the target, and reports whether that counts for p itself. A person who has
+// noteReading reports whether p itself counts as having read the target. A person who has
 // it shown on a terminal chooses what replaces it, so that ends the hold of an old copy.
 func (p *Program) noteReading(t Target) (counts bool) {
 	if p.refresh(); p.info.OnlyLooks {
@@ -88,10 +88,12 @@ func (p *Program) noteReading(t Target) (counts bool) {
 	if p.info.Compares {
 		all.before = before
 	}
-	if counts {
-		p.put(t, recordOf(t, ByReading))
+	if all.now.copied == all.now.last && counts { // p has yet to record it.
+		p.table.readings.Add(t.Path, all)
+		p.table.log(copyEntry(t.Path, reading{p.standInKnowing(t, recordOf(t, ByReading)), all.now.copied.at}))
+	} else {
+		p.table.setReadings(t.Path, all)
 	}
-	p.table.setReadings(t.Path, all)
 	return counts
 }
 

@@ -1,6 +1,7 @@
 package status
 
 import (
+	"bytes"
 	"slices"
 	"strings"
 
@@ -9,7 +10,10 @@ import (
 	"vouch/internal/device/tree"
 )
 
-// Changed keeps the list of conflict copies. Once the servers have one, its row has three words: the content that it lost to,
+// unsent is the row of a copy that the servers do not have yet. Format 6 wrote tree.Present for all.
+var unsent = []byte{2}
+
+// Changed keeps the list of conflict copies. Once the servers have one, its row has three words: the content that it lost to, if that is known,
 // the colleague's content that the original was built on here, and 1 if the copy came from another device.
 func (r *Reporter) Changed(change tree.Change) {
 	e := change.After
@@ -22,13 +26,16 @@ func (r *Reporter) Changed(change tree.Change) {
 		r.cfg.Index.Delete(key)
 	case len(r.cfg.Index.Get(key)) > len(tree.Present):
 	case e.Remote == nil:
-		tree.SetRow(r.cfg.Index, key, tree.Present)
+		tree.SetRow(r.cfg.Index, key, unsent)
 	default:
 		original, foreign := r.core.Get(e.Folder.Key(e.ConflictOf)), uint64(0)
 		if e.Remote.Device != r.cfg.Device && !r.core.HasWritten(e.Key) {
 			foreign = 1
 		}
 		lostTo, builtOn := entry.SumOf(original.GetRemote().GetContent()), entry.VersionOf(original.GetSaved()).Theirs
+		if e.Folder.Rebuilding || bytes.Equal(r.cfg.Index.Get(key), tree.Present) {
+			lostTo, builtOn = 0, 0
+		}
 		r.cfg.Index.Put(key, slices.Concat(tree.EncodeCount(uint64(lostTo)), tree.EncodeCount(uint64(builtOn)), tree.EncodeCount(foreign)))
 	}
 }
@@ -44,10 +51,10 @@ func (r *Reporter) IsOwnCopy(copied tree.File) bool {
 	return copied.Remote == nil && !copied.Saved.GetForeign() || r.core.HasWritten(copied.Key) && r.word(copied, 2) == 0
 }
 
-// IsOvertaken reports one whose original holds a colleague's save from after the conflict.
-func (r *Reporter) IsOvertaken(copied tree.File) bool {
+// MayBeOvertaken reports one whose original holds a colleague's save that is not known to be the one which it lost to.
+func (r *Reporter) MayBeOvertaken(copied tree.File) bool {
 	theirs := uint64(entry.VersionOf(r.core.Get(copied.Folder.Key(copied.ConflictOf)).GetSaved()).Theirs)
-	return r.word(copied, 0) != 0 && !slices.Contains([]uint64{0, r.word(copied, 0), r.word(copied, 1)}, theirs)
+	return copied.Remote != nil && !slices.Contains([]uint64{0, r.word(copied, 0), r.word(copied, 1)}, theirs)
 }
 
 // ConflictCopies leaves out what earlier releases listed for the word in its name.
@@ -66,7 +73,7 @@ func (q Questions) Conflicts() []report.Conflict {
 	core.Locked(func() {
 		for _, f := range core.Folders() {
 			for _, e := range q.r.ConflictCopies(f) {
-				conflict := report.Conflict{Path: core.Path(e), Own: q.r.IsOwnCopy(e), IsOvertaken: q.r.IsOvertaken(e)}
+				conflict := report.Conflict{Path: core.Path(e), Own: q.r.IsOwnCopy(e), IsOvertaken: q.r.MayBeOvertaken(e) && q.r.word(e, 0) != 0}
 				if original := core.Get(f.Key(e.ConflictOf)); original.Exists() {
 					conflict.Original = core.Path(original)
 					conflict.Tag = report.TagOf(report.InConflict, e.ID, entry.KeyOf(e.Saved.GetContent()), conflict.Original, entry.KeyOf(original.Saved.GetContent()))
