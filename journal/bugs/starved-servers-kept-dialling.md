@@ -22,6 +22,10 @@ One run each, on a shared machine at a load of 40 to 230. With two fifths of a c
 
 **Rejected.** One gauge of slowness for the whole process, from its recent handshakes. A single paused peer would then have slowed the finding of every other fault.
 
+**A regression,** found by a tester: when the one reachable server changed, saves took 4 s in 17 of 22 cuts, against 6 of 22 before. The peer was timed over its own dead detour. Only a direct path is asked now: `TestADeadDetourIsLeftAtOnceWhenACutMoves`.
+
+**Cost.** A metadata server that hung and was reset rejoins in 5 to 8 s, where it took 1. Its kernel had taken its peers' connections, whose handshakes now wait 10 s.
+
 **Left.** With a fifth of a core that case still runs out of its own time, though it no longer dials in a storm. At a load of 250 on 32 cores, two cases did, one before anything was cut. So `.ci/test` still runs it alone. A handshake still has only 10 s.
 
 **Test.** `TestAStarvedClientKeepsItsConnectionsAndGetsItsAnswers`, on the simulated clock. The old code dialled 18 times where 4 do.

@@ -136,8 +136,7 @@ func (r *remote) race(current *path) *path {
 	winners := make(chan *path, len(vias))
 	for _, via := range vias {
 		go func(p *path) {
-			isPeer := via != "" && r.client.roleAt(via) == identity.Meta
-			if isPeer && !outruns(r.client.remoteAt(via).path.Load(), quick) || !outruns(p, probe) {
+			if peer := r.client.directPathTo(via); peer != nil && !outruns(peer, quick) || !outruns(p, probe) {
 				p = nil
 			}
 			winners <- p
@@ -146,6 +145,16 @@ func (r *remote) race(current *path) *path {
 	for range vias {
 		if winner := <-winners; winner != nil {
 			return winner
+		}
+	}
+	return nil
+}
+
+// directPathTo returns the path in use to a metadata server, unless that is a detour, which says nothing of a tunnel through it.
+func (c *Client) directPathTo(address string) *path {
+	if address != "" && c.roleAt(address) == identity.Meta {
+		if p := c.remoteAt(address).path.Load(); p.via == "" {
+			return p
 		}
 	}
 	return nil
