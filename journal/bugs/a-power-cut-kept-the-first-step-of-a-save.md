@@ -12,5 +12,7 @@
 - **Rule:** a name that was freed in an earlier boot, with no op and no sync of its directory, gets its file back in recovery. The entry still has the bytes, so that needs no network and no room.
 - **Rejected:** syncing the index at the create, which puts an fsync in each such save and leaves the gap between the two calls.
 - **Cost:** a `mv f f.bak` that was meant, and not synced, is undone by a power cut while it waits to be sent, as any file system may.
+- **A regression,** found by a tester: a synced move was undone, and the marker saved after it was sent. Such a move now stands if a later change has outlived the cut, or if it went to another directory: `TestAPowerCutUndoesNoMoveThatALaterSaveOrASyncMayRelyOn`.
+  If it was a save's first step after all, the file then has only its backup's name, as on ext4.
 - **Left:** if only the client is killed between the move and the create, the move stands: its program was told so, and sees its save fail.
 - **Test:** `TestAPowerCutLeavesAWholeFileAtTheNameOfASaveInSteps`, which passed those 1,000.

@@ -51,7 +51,7 @@ func TestAPowerCutLeavesAWholeFileAtTheNameOfASaveInSteps(t *testing.T) {
 			saves = append(saves, noise(byte(len(saves)), size))
 			a.as(editor).saveInSteps(roomDoc, backup, saves[len(saves)-1], func() {
 				if syncIn--; syncIn == 0 {
-					a.open("notes", overwrite).write("unrelated").sync().close()
+					a.open(map[bool]string{false: "notes", true: "notes~"}[backup == "doc.bak12ab"], overwrite).write("unrelated").sync().close()
 				}
 			})
 		}
@@ -77,4 +77,27 @@ func TestAPowerCutLeavesAWholeFileAtTheNameOfASaveInSteps(t *testing.T) {
 		requireWhole(a, "connected")
 		requireWhole(b, "elsewhere")
 	})
+}
+
+func TestAPowerCutUndoesNoMoveThatALaterSaveOrASyncMayRelyOn(t *testing.T) {
+	for to, marker := range map[string]string{"doc.bak12ab": "done", "old/doc.bak12ab": "done~"} {
+		inBubble(t, func(t *testing.T, s *servers) {
+			a, b := s.join("a"), s.join("b")
+			a.write(".vouchignore", "*~\n")
+			a.mkdir("old")
+			a.write("doc", "prices")
+			settle(a, b)
+			time.Sleep(time.Minute)
+			a.rename("doc", to)
+			a.open(marker, overwrite).write("moved").sync().close()
+			time.Sleep(7 * time.Millisecond)
+			a.cutPower(faultdisk.LoseEverything)
+			a.boots++
+			a.start()
+			a.connect()
+			settle(a, b)
+			require.Equal(t, "prices", b.tree()[to])
+			require.NotContains(t, b.tree(), "doc")
+		})
+	}
 }

@@ -117,8 +117,13 @@ func (c *Core) wasCutInMidSave(e *file) bool {
 }
 
 // undoFirstStep gives such a name its file back as the client starts, so that it needs neither the servers nor room.
+// A move that others would see stands if a later change may rely on it, or another directory may have been synced for it.
 func (c *Core) undoFirstStep(e *file) {
-	if e != nil && e.Saved != nil && e.Draft == nil && c.wasCutInMidSave(e) {
+	if e == nil || e.Saved == nil || e.Draft != nil || !c.wasCutInMidSave(e) {
+		return
+	}
+	isFollowed := e.folder.opsUpTo(e.Turn) < len(e.folder.queue.Ops)
+	if e.Place == nil || c.leavesSync(e, e.Place) || e.Place.Directory == e.Agreed.Place.Directory && !isFollowed {
 		e.Place = e.Agreed.Place
 		c.supersede(e)
 		c.save(e)
