@@ -15,7 +15,15 @@ func TestAFileOpenedAheadOfItsDownloadIsReadThroughAShortOutage(t *testing.T) {
 	inBubble(t, func(t *testing.T, s *servers) {
 		a, b := s.join("a"), s.join("b")
 		head, tail := noise(1, wire.BlockSize), noise(2, wire.BlockSize)
-		s.sendWithSlowTail(b, a, head, tail)
+		s.terse, a.outage = true, make(chan struct{})
+		a.beforeFetch = func(hash wire.Hash) {
+			if hash == wire.Sum([]byte(tail)) {
+				time.Sleep(5 * time.Second)
+			}
+		}
+		b.write("doc", head+tail)
+		b.wait()
+		time.Sleep(time.Second)
 		f := a.open("doc", os.O_RDONLY)
 		defer f.close()
 		a.disconnect()
@@ -63,17 +71,4 @@ func TestAFailedReadMakesNoConflictCopyOnceItsBytesAreRead(t *testing.T) {
 			})
 		})
 	}
-}
-
-// sendWithSlowTail returns while "doc" is arriving, with only its head fetched.
-func (s *servers) sendWithSlowTail(from, to *member, head, tail string) {
-	s.terse, to.outage = true, make(chan struct{})
-	to.beforeFetch = func(hash wire.Hash) {
-		if hash == wire.Sum([]byte(tail)) {
-			time.Sleep(5 * time.Second)
-		}
-	}
-	from.write("doc", head+tail)
-	from.wait()
-	time.Sleep(time.Second)
 }

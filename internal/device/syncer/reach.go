@@ -22,10 +22,6 @@ const outageGrace = 3 * time.Second
 // application better than a read that never returns.
 const longestRefusal = 20 * time.Second
 
-// longestOutage is for a read that has no other revision to go back to. It outlasts the restart of a router or of
-// every server. A device that has left its network must not keep a program waiting for ever.
-const longestOutage = 10 * time.Minute
-
 var (
 	errPaused  = errors.New("syncing is paused: run `vouch resume`")
 	errOffline = errors.New("the servers cannot be reached")
@@ -36,7 +32,7 @@ type reach struct {
 	mu     sync.Mutex
 	online context.Context // Ends, with the reason, when the servers count as gone.
 	end    context.CancelCauseFunc
-	// expected outlasts online until an outage is longestOutage old, if that broke a connection.
+	// expected outlasts online until an outage is longestRefusal old, if that broke a connection.
 	expected context.Context
 	despair  context.CancelCauseFunc
 	grace    *time.Timer // Runs during an outage.
@@ -129,8 +125,8 @@ func (r *reach) doubt() {
 			r.gone()
 			r.end(why)
 		}
-		if r.welcomed && rpc.CodeOf(r.why) != rpc.Denied {
-			grace.Reset(longestOutage - outageGrace)
+		if r.welcomed {
+			grace.Reset(longestRefusal - outageGrace)
 		} else {
 			r.despair(why)
 		}
@@ -147,7 +143,7 @@ func (r *reach) whenOffline(do func(why error)) (stop func() bool) {
 	return context.AfterFunc(online, func() { do(context.Cause(online)) })
 }
 
-// whenHopeless is whenOffline for a call that waits out an outage.
+// whenHopeless is whenOffline for a call that waits out a short outage.
 func (r *reach) whenHopeless(do func(why error)) (stop func() bool) {
 	r.mu.Lock()
 	expected := r.expected
@@ -156,28 +152,25 @@ func (r *reach) whenHopeless(do func(why error)) (stop func() bool) {
 }
 
 // patience runs from a call's first failure: its time on a slow link before that is none, and nor is a wait in line.
-type patience struct {
-	since atomic.Pointer[time.Time]
-	lasts time.Duration
-}
+type patience struct{ since atomic.Pointer[time.Time] }
 
 func (p *patience) endsWith(refusal *rpc.Error) bool {
 	if refusal.Code == rpc.Overloaded && refusal.Reason != wire.Leaderless {
 		return false
 	}
 	p.since.CompareAndSwap(nil, new(time.Now()))
-	return time.Since(*p.since.Load()) > p.lasts
+	return time.Since(*p.since.Load()) > longestRefusal
 }
 
 // whileOnline makes a call that gives up once the device is offline or paused,
 // or the servers behind its gateway have been failing for long.
 func whileOnline[Reply any](ctx context.Context, r *reach, call func(context.Context) (Reply, error)) (Reply, error) {
-	p := patience{lasts: longestRefusal}
+	var p patience
 	ctx, giveUp := context.WithCancelCause(ctx)
 	defer giveUp(nil)
 	when := r.whenOffline
 	if fetch.IsPatient(ctx) {
-		when, p.lasts = r.whenHopeless, longestOutage
+		when = r.whenHopeless
 	}
 	defer when(giveUp)()
 	reply, err := call(link.WatchRefusals(ctx, func(err error) {

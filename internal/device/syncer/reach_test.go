@@ -41,8 +41,8 @@ func TestACallOutlastsAnOverloadButNotTheLackOfALeader(t *testing.T) {
 	}
 }
 
-func TestAPatientCallWaitsOutAnOutage(t *testing.T) {
-	const answer = time.Hour
+func TestAPatientCallWaitsOutAShortOutage(t *testing.T) {
+	const answer = time.Minute
 	outage := func(r *reach) {
 		r.set(link.Status{Connected: true})
 		r.welcome()
@@ -54,15 +54,9 @@ func TestAPatientCallWaitsOutAnOutage(t *testing.T) {
 		ordinary, patient time.Duration
 	}{
 		"never connected": {func(*reach) {}, outageGrace, outageGrace},
-		"a long outage":   {outage, outageGrace, 10 * time.Minute},
-		"five minutes":    {func(r *reach) { outage(r); time.Sleep(5 * time.Minute); r.set(link.Status{Connected: true}) }, outageGrace, answer},
-		"revoked": {func(r *reach) {
-			r.set(link.Status{Connected: true})
-			r.welcome()
-			r.set(link.Status{Err: rpc.Errorf(rpc.Denied, "revoked")})
-		}, outageGrace, outageGrace},
-		"paused in one":  {func(r *reach) { outage(r); r.pause() }, outageGrace, 15 * time.Second},
-		"two short ones": {func(r *reach) { outage(r); outage(r); r.set(link.Status{Connected: true}) }, outageGrace, answer},
+		"a long outage":   {outage, outageGrace, longestRefusal},
+		"paused in one":   {func(r *reach) { outage(r); r.pause() }, outageGrace, 15 * time.Second},
+		"two short ones":  {func(r *reach) { outage(r); outage(r); r.set(link.Status{Connected: true}) }, outageGrace, answer},
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
