@@ -13,7 +13,6 @@ import (
 	"vouch/internal/cli/cliutil"
 	"vouch/internal/cli/devicecmd"
 	"vouch/internal/device"
-	"vouch/internal/identity"
 	"vouch/internal/signin/login"
 )
 
@@ -37,7 +36,6 @@ It keeps its files, settings and unsent saves.`,
 				cmd.PrintErrln("Open that in a browser on this machine. If it has none, run this again with --paste.")
 			}
 		}}
-		request.Credentials, _ = identity.LoadCredentials(state) // A new state has none.
 		if request.Host, _ = os.Hostname(); *paste {
 			request.Paste = func() (string, error) {
 				cmd.PrintErr("Then paste the code: ")

@@ -5,7 +5,6 @@ import (
 	"crypto/hmac"
 	"crypto/sha256"
 	"crypto/x509"
-	"encoding/hex"
 	"slices"
 )
 
@@ -52,20 +51,4 @@ func (c *Credentials) Attested(authorities [][]byte, subject string, text, signa
 	}
 	key, is := known.newest().PublicKey.(ed25519.PublicKey)
 	return is && ed25519.Verify(key, statement(subject, text), signature)
-}
-
-// Prove shows that the holder has its key, even if its certificate has expired.
-func (c *Credentials) Prove(subject, challenge string) (proof string) {
-	key := c.held.Load().key
-	return hex.EncodeToString(slices.Concat(PublicKey(key), ed25519.Sign(key, statement(subject, []byte(challenge)))))
-}
-
-// Prover returns the key that made a proof, or nil.
-func Prover(subject, challenge, proof string) ed25519.PublicKey {
-	const size = ed25519.PublicKeySize
-	raw, _ := hex.DecodeString(proof) // Whatever that returns is verified.
-	if len(raw) < size || !ed25519.Verify(raw[:size], statement(subject, []byte(challenge)), raw[size:]) {
-		return nil
-	}
-	return raw[:size]
 }

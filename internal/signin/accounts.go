@@ -15,9 +15,12 @@ type person struct {
 	account *wire.Account
 	name    string
 	address string // Only one that the provider has verified, since many let people type their own.
+	// isVouchedFor says that the name is from a claim that an administrator chose.
+	isVouchedFor bool
 }
 
 func personIn(claims map[string]any, chosen string) (p person, _ error) {
+	p.isVouchedFor = chosen != ""
 	if fmt.Sprint(claims["email_verified"]) == "true" {
 		p.address, _ = claims["email"].(string)
 	}
@@ -33,9 +36,16 @@ func personIn(claims map[string]any, chosen string) (p person, _ error) {
 	return p, nil
 }
 
-// mayBe reports whether a new account may become the user whose name it bears. People can
-// choose their names, so it must also have the user's id or address, if either is known.
-func (p person) mayBe(user *wire.Party) bool {
+// match is how well a new account fits the user whose name it bears. People can choose their names.
+type match int
+
+const (
+	contradicted match = iota // The user has an id or an address, and the account has neither.
+	byName
+	proved
+)
+
+func (p person) match(user *wire.Party) match {
 	var profile struct{ Emails []struct{ Value string } }
 	_ = json.Unmarshal(user.Profile, &profile) // One that a command added has none.
 	addresses := []string{user.Name}
@@ -43,12 +53,15 @@ func (p person) mayBe(user *wire.Party) bool {
 		addresses = append(addresses, email.Value)
 	}
 	addresses = slices.DeleteFunc(addresses, func(address string) bool { return !strings.Contains(address, "@") })
-	if user.ExternalId == "" && len(addresses) == 0 {
-		return true
-	}
 	// Of equal length, or a letter that only folds to the right one would do.
 	isOwn := func(address string) bool {
 		return len(address) == len(p.address) && strings.EqualFold(address, p.address)
 	}
-	return user.ExternalId == p.account.Subject || slices.ContainsFunc(addresses, isOwn)
+	switch {
+	case p.isVouchedFor, user.ExternalId != "" && user.ExternalId == p.account.Subject, slices.ContainsFunc(addresses, isOwn):
+		return proved
+	case user.ExternalId == "" && len(addresses) == 0:
+		return byName
+	}
+	return contradicted
 }

@@ -49,12 +49,12 @@ func Discover(ctx context.Context, issuer string) (*oidc.Provider, error) {
 	return found, cmp.Or(err, CheckURL(keys.URL), CheckURL(found.Endpoint().AuthURL), CheckURL(found.Endpoint().TokenURL), CheckURL(cmp.Or(found.UserInfoEndpoint(), issuer)))
 }
 
-// IsPairwise reports a provider that gives each client other subjects for the same people.
-func IsPairwise(found *oidc.Provider) bool {
+// isPairwise reports a provider that gives each client other subjects for the same people.
+func (p provider) isPairwise() bool {
 	var subjects struct {
 		Types []string `json:"subject_types_supported"`
 	}
-	return found.Claims(&subjects) == nil && slices.Equal(subjects.Types, []string{"pairwise"})
+	return p.found.Claims(&subjects) == nil && slices.Equal(subjects.Types, []string{"pairwise"})
 }
 
 // provider is one that is set up and has answered.

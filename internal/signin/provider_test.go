@@ -43,7 +43,7 @@ func TestWhichNewAccountMayBeAUser(t *testing.T) {
 		{&wire.Party{Name: "kim@b"}, "any", "kim@b", true},
 		{&wire.Party{Name: "kim@b"}, "any", "", false},
 	} {
-		require.Equal(t, c.want, person{account: &wire.Account{Subject: c.subject}, address: c.address}.mayBe(c.user), c)
+		require.Equal(t, c.want, person{account: &wire.Account{Subject: c.subject}, address: c.address}.match(c.user) != contradicted, c)
 	}
 }
 

@@ -188,7 +188,8 @@ func (g *Gate) finish(r *http.Request, settings *wire.SignIn, a attempt) (*wire.
 	if err != nil {
 		return nil, g.judge(r, a.Purpose, err)
 	}
-	if err := g.Enter(r, a.Purpose, &wire.Entrance{Proof: a.Nonce, ExpiryNs: a.Expiry.UnixNano(), User: user, Account: who.account, Purpose: a.Purpose}); err != nil {
+	replaces := who.match(user) == proved || p.isPairwise()
+	if err := g.Enter(r, a.Purpose, &wire.Entrance{Proof: a.Nonce, ExpiryNs: a.Expiry.UnixNano(), User: user, Account: who.account, Purpose: a.Purpose, ReplacesCarried: replaces}); err != nil {
 		return nil, err
 	}
 	visitor, err := g.admin.Meta.Visitor(ctx, user)
@@ -208,12 +209,12 @@ func (g *Gate) userFor(ctx context.Context, settings *wire.SignIn, who person) (
 	switch user := cmp.Or(named.GetUser(), wire.UserNamed(who.name)); {
 	case err != nil && (rpc.CodeOf(err) != rpc.NotFound || len(settings.ScimTokenSum) > 0): // With SCIM it may be a leaver.
 		return nil, err
-	case settings.Provider.UserClaim == "" && !who.mayBe(user): // An administrator vouches for a claim by choosing it.
+	case who.match(user) == contradicted:
 		return nil, rpc.Errorf(rpc.Invalid, "nothing but its name says that the account is %q: it needs that user's verified address or externalId, or a --user-claim that people cannot edit", who.name)
 	case err != nil:
 		return user, g.admin.Meta.ChangeAccess(ctx, &wire.AccessStep{Verb: wire.AccessStep_ENSURE, Party: user})
 	default:
-		return &wire.Party{Id: user.Id}, nil
+		return user, nil
 	}
 }
 

@@ -817,6 +817,7 @@ type Change struct {
 	Memberships   []*Membership          `protobuf:"bytes,6,rep,name=memberships,proto3" json:"memberships,omitempty"`
 	RevokeDevices []string               `protobuf:"bytes,7,rep,name=revoke_devices,json=revokeDevices,proto3" json:"revoke_devices,omitempty"`
 	Keep          Change_Keep            `protobuf:"varint,8,opt,name=keep,proto3,enum=vouch.Change_Keep" json:"keep,omitempty"`
+	ProvenKeys    [][]byte               `protobuf:"bytes,82,rep,name=proven_keys,json=provenKeys,proto3" json:"proven_keys,omitempty"`      // Those that a returning device has shown that it holds, its own first.
 	ClearDevices  []string               `protobuf:"bytes,9,rep,name=clear_devices,json=clearDevices,proto3" json:"clear_devices,omitempty"` // Their alarms have been dealt with.
 	FreezeDevices []string               `protobuf:"bytes,80,rep,name=freeze_devices,json=freezeDevices,proto3" json:"freeze_devices,omitempty"`
 	ThawDevices   []string               `protobuf:"bytes,81,rep,name=thaw_devices,json=thawDevices,proto3" json:"thaw_devices,omitempty"`
@@ -908,6 +909,13 @@ func (x *Change) GetKeep() Change_Keep {
 		return x.Keep
 	}
 	return Change_NOBODY
+}
+
+func (x *Change) GetProvenKeys() [][]byte {
+	if x != nil {
+		return x.ProvenKeys
+	}
+	return nil
 }
 
 func (x *Change) GetClearDevices() []string {
@@ -3770,7 +3778,7 @@ const file_control_proto_rawDesc = "" +
 	"\n" +
 	"permission\x18\x03 \x01(\x0e2\x11.vouch.PermissionR\n" +
 	"permission\x12\x1a\n" +
-	"\buntil_ns\x18\xa0\x01 \x01(\x03R\auntilNs\"\xf2\x03\n" +
+	"\buntil_ns\x18\xa0\x01 \x01(\x03R\auntilNs\"\x93\x04\n" +
 	"\x06Change\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12.\n" +
 	"\vput_servers\x18\x02 \x03(\v2\r.vouch.ServerR\n" +
@@ -3781,7 +3789,9 @@ const file_control_proto_rawDesc = "" +
 	"addDevices\x123\n" +
 	"\vmemberships\x18\x06 \x03(\v2\x11.vouch.MembershipR\vmemberships\x12%\n" +
 	"\x0erevoke_devices\x18\a \x03(\tR\rrevokeDevices\x12&\n" +
-	"\x04keep\x18\b \x01(\x0e2\x12.vouch.Change.KeepR\x04keep\x12#\n" +
+	"\x04keep\x18\b \x01(\x0e2\x12.vouch.Change.KeepR\x04keep\x12\x1f\n" +
+	"\vproven_keys\x18R \x03(\fR\n" +
+	"provenKeys\x12#\n" +
 	"\rclear_devices\x18\t \x03(\tR\fclearDevices\x12%\n" +
 	"\x0efreeze_devices\x18P \x03(\tR\rfreezeDevices\x12!\n" +
 	"\fthaw_devices\x18Q \x03(\tR\vthawDevices\"7\n" +

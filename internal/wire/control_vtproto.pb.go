@@ -260,6 +260,15 @@ func (m *Change) CloneVT() *Change {
 		copy(tmpContainer, rhs)
 		r.RevokeDevices = tmpContainer
 	}
+	if rhs := m.ProvenKeys; rhs != nil {
+		tmpContainer := make([][]byte, len(rhs))
+		for k, v := range rhs {
+			tmpBytes := make([]byte, len(v))
+			copy(tmpBytes, v)
+			tmpContainer[k] = tmpBytes
+		}
+		r.ProvenKeys = tmpContainer
+	}
 	if rhs := m.ClearDevices; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -1704,6 +1713,15 @@ func (this *Change) EqualVT(that *Change) bool {
 	for i, vx := range this.ThawDevices {
 		vy := that.ThawDevices[i]
 		if vx != vy {
+			return false
+		}
+	}
+	if len(this.ProvenKeys) != len(that.ProvenKeys) {
+		return false
+	}
+	for i, vx := range this.ProvenKeys {
+		vy := that.ProvenKeys[i]
+		if string(vx) != string(vy) {
 			return false
 		}
 	}
@@ -3772,6 +3790,17 @@ func (m *Change) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.ProvenKeys) > 0 {
+		for iNdEx := len(m.ProvenKeys) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.ProvenKeys[iNdEx])
+			copy(dAtA[i:], m.ProvenKeys[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.ProvenKeys[iNdEx])))
+			i--
+			dAtA[i] = 0x5
+			i--
+			dAtA[i] = 0x92
+		}
 	}
 	if len(m.ThawDevices) > 0 {
 		for iNdEx := len(m.ThawDevices) - 1; iNdEx >= 0; iNdEx-- {
@@ -6781,6 +6810,12 @@ func (m *Change) SizeVT() (n int) {
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if len(m.ProvenKeys) > 0 {
+		for _, b := range m.ProvenKeys {
+			l = len(b)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -9686,6 +9721,38 @@ func (m *Change) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.ThawDevices = append(m.ThawDevices, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
+		case 82:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ProvenKeys", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ProvenKeys = append(m.ProvenKeys, make([]byte, postIndex-iNdEx))
+			copy(m.ProvenKeys[len(m.ProvenKeys)-1], dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
@@ -18258,6 +18325,37 @@ func (m *Change) UnmarshalVTUnsafe(dAtA []byte) error {
 				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
 			}
 			m.ThawDevices = append(m.ThawDevices, stringValue)
+			iNdEx = postIndex
+		case 82:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ProvenKeys", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ProvenKeys = append(m.ProvenKeys, dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

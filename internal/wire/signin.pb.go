@@ -167,7 +167,6 @@ type Provider struct {
 	// The groups whose people may use the console, and may only look at it.
 	Administrators uint64 `protobuf:"fixed64,5,opt,name=administrators,proto3" json:"administrators,omitempty"`
 	Viewers        uint64 `protobuf:"fixed64,6,opt,name=viewers,proto3" json:"viewers,omitempty"`
-	Pairwise       bool   `protobuf:"varint,7,opt,name=pairwise,proto3" json:"pairwise,omitempty"` // Its subjects differ for each client.
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -244,13 +243,6 @@ func (x *Provider) GetViewers() uint64 {
 	return 0
 }
 
-func (x *Provider) GetPairwise() bool {
-	if x != nil {
-		return x.Pairwise
-	}
-	return false
-}
-
 // Account ties a user to whoever first signed in under that name. Disabling the user ends it.
 type Account struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -258,6 +250,7 @@ type Account struct {
 	ClientId      string                 `protobuf:"bytes,2,opt,name=client_id,json=clientId,proto3" json:"client_id,omitempty"`
 	Subject       string                 `protobuf:"bytes,3,opt,name=subject,proto3" json:"subject,omitempty"`
 	SinceNs       int64                  `protobuf:"varint,4,opt,name=since_ns,json=sinceNs,proto3" json:"since_ns,omitempty"` // The control group fills this in.
+	Carried       bool                   `protobuf:"varint,5,opt,name=carried,proto3" json:"carried,omitempty"`                // From another client, and not used since. The provider may give this one other subjects.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -318,6 +311,13 @@ func (x *Account) GetSinceNs() int64 {
 		return x.SinceNs
 	}
 	return 0
+}
+
+func (x *Account) GetCarried() bool {
+	if x != nil {
+		return x.Carried
+	}
+	return false
 }
 
 // SignInChange has one of its parts.
@@ -407,14 +407,15 @@ func (x *SignInChange) GetScimMaker() *SignIn {
 
 // Entrance uses up a proof of who someone is.
 type Entrance struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Proof         string                 `protobuf:"bytes,1,opt,name=proof,proto3" json:"proof,omitempty"`
-	ExpiryNs      int64                  `protobuf:"varint,2,opt,name=expiry_ns,json=expiryNs,proto3" json:"expiry_ns,omitempty"` // The proof's. It is remembered until then.
-	User          *Party                 `protobuf:"bytes,3,opt,name=user,proto3" json:"user,omitempty"`
-	Account       *Account               `protobuf:"bytes,4,opt,name=account,proto3" json:"account,omitempty"`
-	Purpose       string                 `protobuf:"bytes,5,opt,name=purpose,proto3" json:"purpose,omitempty"` // For the audit log. Without it, nothing is logged.
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	Proof           string                 `protobuf:"bytes,1,opt,name=proof,proto3" json:"proof,omitempty"`
+	ExpiryNs        int64                  `protobuf:"varint,2,opt,name=expiry_ns,json=expiryNs,proto3" json:"expiry_ns,omitempty"` // The proof's. It is remembered until then.
+	User            *Party                 `protobuf:"bytes,3,opt,name=user,proto3" json:"user,omitempty"`
+	Account         *Account               `protobuf:"bytes,4,opt,name=account,proto3" json:"account,omitempty"`
+	Purpose         string                 `protobuf:"bytes,5,opt,name=purpose,proto3" json:"purpose,omitempty"`                                         // For the audit log. Without it, nothing is logged.
+	ReplacesCarried bool                   `protobuf:"varint,6,opt,name=replaces_carried,json=replacesCarried,proto3" json:"replaces_carried,omitempty"` // There is more reason than a name to take the account for the user's.
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Entrance) Reset() {
@@ -480,6 +481,13 @@ func (x *Entrance) GetPurpose() string {
 		return x.Purpose
 	}
 	return ""
+}
+
+func (x *Entrance) GetReplacesCarried() bool {
+	if x != nil {
+		return x.ReplacesCarried
+	}
+	return false
 }
 
 // Visitor is how a user stands now.
@@ -676,7 +684,7 @@ const file_signin_proto_rawDesc = "" +
 	"\n" +
 	"decided_ns\x18\x04 \x01(\x03R\tdecidedNs\x12\x17\n" +
 	"\ascim_by\x18\x05 \x01(\tR\x06scimBy\x12\x17\n" +
-	"\ascim_ns\x18\x06 \x01(\x03R\x06scimNs\"\xe1\x01\n" +
+	"\ascim_ns\x18\x06 \x01(\x03R\x06scimNs\"\xc5\x01\n" +
 	"\bProvider\x12\x16\n" +
 	"\x06issuer\x18\x01 \x01(\tR\x06issuer\x12\x1b\n" +
 	"\tclient_id\x18\x02 \x01(\tR\bclientId\x12#\n" +
@@ -684,13 +692,13 @@ const file_signin_proto_rawDesc = "" +
 	"\n" +
 	"user_claim\x18\x04 \x01(\tR\tuserClaim\x12&\n" +
 	"\x0eadministrators\x18\x05 \x01(\x06R\x0eadministrators\x12\x18\n" +
-	"\aviewers\x18\x06 \x01(\x06R\aviewers\x12\x1a\n" +
-	"\bpairwise\x18\a \x01(\bR\bpairwise\"s\n" +
+	"\aviewers\x18\x06 \x01(\x06R\aviewers\"\x8d\x01\n" +
 	"\aAccount\x12\x16\n" +
 	"\x06issuer\x18\x01 \x01(\tR\x06issuer\x12\x1b\n" +
 	"\tclient_id\x18\x02 \x01(\tR\bclientId\x12\x18\n" +
 	"\asubject\x18\x03 \x01(\tR\asubject\x12\x19\n" +
-	"\bsince_ns\x18\x04 \x01(\x03R\asinceNs\"\xfc\x01\n" +
+	"\bsince_ns\x18\x04 \x01(\x03R\asinceNs\x12\x18\n" +
+	"\acarried\x18\x05 \x01(\bR\acarried\"\xfc\x01\n" +
 	"\fSignInChange\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x120\n" +
 	"\fset_provider\x18\x02 \x01(\v2\r.vouch.SignInR\vsetProvider\x12(\n" +
@@ -698,13 +706,14 @@ const file_signin_proto_rawDesc = "" +
 	"\bentrance\x18\x04 \x01(\v2\x0f.vouch.EntranceR\bentrance\x12%\n" +
 	"\x06repeat\x18\x05 \x01(\v2\r.vouch.SignInR\x06repeat\x12,\n" +
 	"\n" +
-	"scim_maker\x18\x06 \x01(\v2\r.vouch.SignInR\tscimMaker\"\xa3\x01\n" +
+	"scim_maker\x18\x06 \x01(\v2\r.vouch.SignInR\tscimMaker\"\xce\x01\n" +
 	"\bEntrance\x12\x14\n" +
 	"\x05proof\x18\x01 \x01(\tR\x05proof\x12\x1b\n" +
 	"\texpiry_ns\x18\x02 \x01(\x03R\bexpiryNs\x12 \n" +
 	"\x04user\x18\x03 \x01(\v2\f.vouch.PartyR\x04user\x12(\n" +
 	"\aaccount\x18\x04 \x01(\v2\x0e.vouch.AccountR\aaccount\x12\x18\n" +
-	"\apurpose\x18\x05 \x01(\tR\apurpose\"\xaf\x01\n" +
+	"\apurpose\x18\x05 \x01(\tR\apurpose\x12)\n" +
+	"\x10replaces_carried\x18\x06 \x01(\bR\x0freplacesCarried\"\xaf\x01\n" +
 	"\aVisitor\x12 \n" +
 	"\x04user\x18\x01 \x01(\v2\f.vouch.PartyR\x04user\x12(\n" +
 	"\aaccount\x18\x02 \x01(\v2\x0e.vouch.AccountR\aaccount\x12'\n" +

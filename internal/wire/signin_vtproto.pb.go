@@ -62,7 +62,6 @@ func (m *Provider) CloneVT() *Provider {
 	r.UserClaim = m.UserClaim
 	r.Administrators = m.Administrators
 	r.Viewers = m.Viewers
-	r.Pairwise = m.Pairwise
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -83,6 +82,7 @@ func (m *Account) CloneVT() *Account {
 	r.ClientId = m.ClientId
 	r.Subject = m.Subject
 	r.SinceNs = m.SinceNs
+	r.Carried = m.Carried
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -130,6 +130,7 @@ func (m *Entrance) CloneVT() *Entrance {
 	r.User = m.User.CloneVT()
 	r.Account = m.Account.CloneVT()
 	r.Purpose = m.Purpose
+	r.ReplacesCarried = m.ReplacesCarried
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -262,9 +263,6 @@ func (this *Provider) EqualVT(that *Provider) bool {
 	if this.Viewers != that.Viewers {
 		return false
 	}
-	if this.Pairwise != that.Pairwise {
-		return false
-	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -291,6 +289,9 @@ func (this *Account) EqualVT(that *Account) bool {
 		return false
 	}
 	if this.SinceNs != that.SinceNs {
+		return false
+	}
+	if this.Carried != that.Carried {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -356,6 +357,9 @@ func (this *Entrance) EqualVT(that *Entrance) bool {
 		return false
 	}
 	if this.Purpose != that.Purpose {
+		return false
+	}
+	if this.ReplacesCarried != that.ReplacesCarried {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -561,16 +565,6 @@ func (m *Provider) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.Pairwise {
-		i--
-		if m.Pairwise {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x38
-	}
 	if m.Viewers != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Viewers))
@@ -643,6 +637,16 @@ func (m *Account) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Carried {
+		i--
+		if m.Carried {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x28
 	}
 	if m.SinceNs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SinceNs))
@@ -792,6 +796,16 @@ func (m *Entrance) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ReplacesCarried {
+		i--
+		if m.ReplacesCarried {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x30
 	}
 	if len(m.Purpose) > 0 {
 		i -= len(m.Purpose)
@@ -1058,9 +1072,6 @@ func (m *Provider) SizeVT() (n int) {
 	if m.Viewers != 0 {
 		n += 9
 	}
-	if m.Pairwise {
-		n += 2
-	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1085,6 +1096,9 @@ func (m *Account) SizeVT() (n int) {
 	}
 	if m.SinceNs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.SinceNs))
+	}
+	if m.Carried {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1148,6 +1162,9 @@ func (m *Entrance) SizeVT() (n int) {
 	l = len(m.Purpose)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.ReplacesCarried {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1618,26 +1635,6 @@ func (m *Provider) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Viewers = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
-		case 7:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Pairwise", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.Pairwise = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1804,6 +1801,26 @@ func (m *Account) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Carried", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Carried = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2275,6 +2292,26 @@ func (m *Entrance) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Purpose = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReplacesCarried", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ReplacesCarried = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3099,26 +3136,6 @@ func (m *Provider) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Viewers = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
-		case 7:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Pairwise", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.Pairwise = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3297,6 +3314,26 @@ func (m *Account) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Carried", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Carried = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3773,6 +3810,26 @@ func (m *Entrance) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Purpose = stringValue
 			iNdEx = postIndex
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReplacesCarried", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ReplacesCarried = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -7,6 +7,7 @@
 - **Fix:** Presence is recorded. Sums check a read only if the body is whole and holds that block, or the block has been hashed or written there since the last eviction. Otherwise the read hashes the block.
 - **Missed at first:** A second tester found two more gaps. Repairing the end of a stored file that was cut short leaves one in a body that counts as whole, so a page of zeros now needs the hash there too.
   A crowded disk frees an edit's pages as it moves them, and knew a freed one by its sum. Pages that sum as a gap are now not freed early.
+  So a large edit of such a file can fill a crowded disk, where it used to risk its only copy: `issues/refused-for-room`. Freeing them needs a stored record of what has moved.
 - **Still open:** A draft has no hash yet, so damage that zeroes such a page of it passes. So does damage that swaps two such pages. A sum that is not linear would end the kind,
   but it changes the record's format, and appends extend a page's CRC. Marked test: `TestADraftsZeroedPageIsRefusedThoughItsSumMatches`.
 - **Weighed:** Dropping the sums at an eviction misses the other routes, and any second file with that block. Hashing only when a page is all zeros takes one such page for another, since all have one sum.

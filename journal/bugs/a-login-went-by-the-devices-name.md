@@ -5,7 +5,9 @@
 - **Cause:** The front believed the name that a state gave. A live name kept everything, and a revoked one was treated as a stranger's and lost its freeze and stops. The new key also escaped a wipe, which goes by the old one.
 - **Fix:** A state signs the login's challenge with its key, and returns only as the device that has that key. It keeps all that is held against it (control format 5), and is refused while its wipe is outstanding.
   A device that awaits its login's token remembers its former key, so that a failed login can be repeated and an invited replacement is still safe.
+- **Wrong at first:** I let a state with no key take a revoked name, and refused every key but the last. A second tester showed that an older `vouch login` still took its replacement's place,
+  and that the right laptop was locked out after a restore, or after a login that could not store its certificate. A state now proves its pending key too, and a revoked name goes to any key that the group never saw end.
 - **Weighed:** Sending the public key alone proves nothing, since neighbours know it. Letting the login carry out the wipe would repeat the client's work in a second program.
-- **Cost:** A live device that has lost its key, or has an older `vouch login`, needs a revocation or a token. No device logs in again until every metadata server is upgraded.
+- **Cost:** A device that has lost its key needs a token, and an older `vouch login` cannot log in again. No device logs in again until every metadata server is upgraded.
   The control of `old-laptops-login-cuts-off-its-replacement.py` logged in past a wipe, so it now orders none.
-- **Tests:** `TestALoginLiftsNoOrderAndTakesNoOtherDevicesPlace`, `TestWhichStateMayReturnAsADevice`.
+- **Tests:** `TestALoginLiftsNoOrderAndTakesNoOtherDevicesPlace`, `TestWhichKeysReturnAsADevice`.

@@ -64,12 +64,14 @@ func TestALoginLiftsNoOrderAndTakesNoOtherDevicesPlace(t *testing.T) {
 	require.Contains(t, s.RunAdmin("device", "list").OK(), "frozen")
 	require.NotContains(t, s.RunAdmin("member", "list", "shared").OK(), name)
 
-	s.RunAdmin("device", "revoke", name, "--wipe").OK()
-	s.requireRefusal(old, "ana", "ordered wiped")
-
+	s.RunAdmin("device", "revoke", name).OK()
 	token := s.RunAdmin("device", "add", name, "--user", "ana", "--write", "shared").OK()
 	s.requireRefusal(old, "ana", "another machine")
 	testbed.Run(t, "enrol", strings.TrimSpace(token), "--state", next+"/state", "--mount", next+"/mount").OK()
 	s.requireRefusal(old, "ana", "another machine")
 	s.requireLogin(next, "ana")
+
+	s.RunAdmin("device", "revoke", name, "--wipe").OK()
+	s.requireRefusal(old, "ana", "another machine")
+	s.requireRefusal(next, "ana", "ordered wiped")
 }

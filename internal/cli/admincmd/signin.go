@@ -56,11 +56,9 @@ func setProviderCommand() *cobra.Command {
 			}
 			*id = found.Party.Id
 		}
-		found, err := signin.Discover(ctx, provider.Issuer)
-		if err != nil {
+		if _, err := signin.Discover(ctx, provider.Issuer); err != nil {
 			return err
 		}
-		provider.Pairwise = signin.IsPairwise(found)
 		settings := &wire.SignIn{Provider: provider, SealKey: make([]byte, signin.KeySize)}
 		rand.Read(settings.SealKey)
 		return admin.ChangeSignIn(ctx, &wire.SignInChange{SetProvider: settings})

@@ -216,6 +216,8 @@ func (e *edit) addDevice(added *wire.Device) (string, error) {
 	switch {
 	case same && old == nil:
 		return "", rpc.Errorf(rpc.NotFound, "there is no device %q", added.Name)
+	case returns && !e.isKeyOf(old, e.command.Change.ProvenKeys):
+		return "", rpc.Errorf(rpc.Invalid, "the name %s may be another machine's, since this one has not shown its key: upgrade vouch here, or ask an administrator for a token", added.Name)
 	case returns && old.Revoked:
 		kept = nil
 		e.later(func() { e.forgetGrants(added.Name) })
@@ -234,7 +236,7 @@ func (e *edit) addDevice(added *wire.Device) (string, error) {
 		added.AddedBy = e.command.Actor
 	}
 	if returns {
-		added.FormerKey = old.LastKey()
+		added.FormerKey = e.command.Change.ProvenKeys[0]
 	}
 	if e.command.Format >= formats.People {
 		whose, err := e.own(added, kept)
@@ -251,7 +253,7 @@ func (e *edit) revoke(name string) (string, error) {
 	if old == nil {
 		return "", rpc.Errorf(rpc.NotFound, "there is no device %q", name)
 	}
-	e.replaceDevice(old, &wire.Device{Name: name, PublicKey: old.PublicKey, Revoked: true, UserId: old.UserId, FarmToken: old.FarmToken})
+	e.replaceDevice(old, &wire.Device{Name: name, PublicKey: old.PublicKey, FormerKey: old.FormerKey, Revoked: true, UserId: old.UserId, FarmToken: old.FarmToken})
 	return "revoke device " + name, nil
 }
 

@@ -128,6 +128,9 @@ func Apply(tx kv.Tx, command *wire.ControlCommand) (_ *Result, err error) {
 	}
 	m := &machine{Result: &Result{}, tx: tx, command: command, state: loadState(tx)}
 	restored := m.state.Restored
+	if m.state.Format < formats.PublicSubjects && command.Format >= formats.PublicSubjects {
+		m.carryAccounts(loadSignIn(tx).Provider)
+	}
 	switch m.Refusal = m.checkCaller(); {
 	case m.Refusal != nil:
 	case command.Trust != nil:

@@ -2,6 +2,7 @@ package control
 
 import (
 	"bytes"
+	"slices"
 
 	"vouch/internal/meta/kv"
 	"vouch/internal/wire"
@@ -10,6 +11,16 @@ import (
 // keeps reports whether a device that is added under old's name takes over what old had.
 func keeps(keep wire.Change_Keep, old *wire.Device) bool {
 	return keep == wire.Change_ALL || keep == wire.Change_INVITED && !old.Revoked && len(old.PublicKey) == 0
+}
+
+// isKeyOf reports whether a machine with some keys is a device, and not an earlier one of its name.
+// A key that the group never saw end may be one that a restore lost, and does for a revoked device, which has nothing to take.
+func (e *edit) isKeyOf(device *wire.Device, keys [][]byte) bool {
+	isLast := func(key []byte) bool { return bytes.Equal(key, device.LastKey()) }
+	hasEnded := func(key []byte) bool {
+		return lastDecision(e.tx, &wire.Restriction{Device: device.Name, Kind: wire.Restriction_REVOCATION, Key: key}) != nil
+	}
+	return slices.ContainsFunc(keys, isLast) || device.Revoked && len(keys) > 0 && !slices.ContainsFunc(keys, hasEnded)
 }
 
 // forget deletes all that is kept under a device's name, but for the audit log and a mass change, which is still in the folders.

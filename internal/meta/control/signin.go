@@ -67,8 +67,8 @@ func (m *machine) changeSignIn(change *wire.SignInChange) error {
 	if change.Repeat == nil {
 		settings.DecidedNs = max(settings.DecidedNs+1, m.command.TimeNs)
 	}
-	if p := settings.Provider; p != nil && !p.Pairwise && m.command.Format >= formats.PublicSubjects {
-		m.carryAccounts(p)
+	if m.command.Format >= formats.PublicSubjects {
+		m.carryAccounts(settings.Provider)
 	}
 	kv.Save(m.tx, kv.Table(signInTag), settings)
 	m.log(&wire.Decision{SignIn: settings}) // Or a restore would bring back a token that had been replaced.
@@ -109,14 +109,14 @@ func (m *machine) setAccount(user *wire.Party, account *wire.Account) {
 func (m *machine) carryAccounts(to *wire.Provider) {
 	var users []*wire.Party
 	kv.Scan(m.tx, kv.Table(accountTag), kv.Table(accountTag).End(), func(key, value []byte) bool {
-		if account := kv.Decode[wire.Account](key, value); account.Issuer == to.Issuer && account.ClientId != to.ClientId {
+		if account := kv.Decode[wire.Account](key, value); account.Issuer == to.GetIssuer() && account.ClientId != to.GetClientId() {
 			users = append(users, &wire.Party{Id: kv.LastNumber(key)})
 		}
 		return true
 	})
 	for _, user := range users {
 		account := kv.Load[wire.Account](m.tx, accountKey(user))
-		if account.ClientId = to.ClientId; kv.Get(m.tx, subjectKey(account)) == nil {
+		if account.ClientId, account.Carried = to.ClientId, true; kv.Get(m.tx, subjectKey(account)) == nil {
 			m.setAccount(user, account)
 		}
 	}
@@ -143,7 +143,10 @@ func (m *machine) enter(id []byte, entrance *wire.Entrance) error {
 	switch known, given := kv.Load[wire.Account](m.tx, accountKey(user)), entrance.Account.CloneVT(); {
 	case given.SinceNs != 0 && given.SinceNs != known.GetSinceNs():
 		return rpc.Errorf(rpc.Invalid, "the %s has been disabled since signing in", spell(user))
-	case known.GetIssuer() != given.Issuer || known.GetClientId() != given.ClientId: // A subject means nothing beyond those.
+	case known.GetCarried() && bytes.Equal(subjectKey(known), subjectKey(given)):
+		known.Carried = false
+		m.setAccount(user, known)
+	case known.GetIssuer() != given.Issuer || known.GetClientId() != given.ClientId, known.GetCarried() && entrance.ReplacesCarried:
 		if kv.Get(m.tx, subjectKey(given)) != nil {
 			return rpc.Errorf(rpc.Invalid, "the account has just become another user's: sign in again")
 		}

@@ -23,8 +23,6 @@ type Request struct {
 	Host   string
 	State  string // Its directory.
 	Device string // The name that it already has, if any.
-	// Credentials, unless it has none, show that the name is still its own.
-	Credentials *identity.Credentials
 	// Visit has the person open an address.
 	Visit func(address string)
 	// Paste, if set, returns the code from a browser on another machine.
@@ -76,9 +74,7 @@ func Token(ctx context.Context, request Request) (user, token string, _ error) {
 			return "", "", given.err
 		}
 		form := url.Values{"code": {given.code}, "verifier": {verifier}, "host": {request.Host}, "state": {request.State}, "device": {request.Device}}
-		if request.Credentials != nil {
-			form.Set("proof", request.Credentials.Prove(purpose, challenge))
-		}
+		form["proof"] = identity.Proofs(request.State, purpose, challenge)
 		said, err := ask(ctx, http.MethodPost, front+redeemPath, form)
 		user, token, _ = strings.Cut(said, "\n")
 		return user, token, err

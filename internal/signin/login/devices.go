@@ -2,7 +2,6 @@ package login
 
 import (
 	"bytes"
-	"crypto/ed25519"
 	"crypto/rand"
 	"encoding/base32"
 	"fmt"
@@ -17,11 +16,14 @@ import (
 // maxDevices bounds what one person can add to the cluster.
 const maxDevices = 100
 
+// maxKeys is a state's own, and one that awaits its certificate.
+const maxKeys = 2
+
 // former is the device that a state has been, if it has a name.
 type former struct {
 	name  string
-	key   ed25519.PublicKey // Nil unless it has proved that it holds one.
-	wipes []*wire.Wipe      // Of all that have had the name.
+	keys  [][]byte     // It has proved that it holds these.
+	wipes []*wire.Wipe // Of all that have had the name.
 }
 
 // chooseDevice names the device of a person who has signed in.
@@ -35,26 +37,21 @@ func chooseDevice(user *wire.PartyDetail, was former, stem string) (name string,
 		return user.Devices[unused].Name, wire.Change_NOBODY, nil
 	case len(live) >= maxDevices && (i < 0 || user.Devices[i].Revoked):
 		return "", 0, fmt.Errorf("%s has %d devices already: ask an administrator to revoke some", user.Party.Name, len(live))
+	case was.awaitsWipe():
+		return "", 0, fmt.Errorf("the device %s has been ordered wiped: start its client, and log in once it has removed its synced files", was.name)
 	case i >= 0:
-		return was.name, wire.Change_RETURNING, was.mayReturnAs(user.Devices[i])
+		return was.name, wire.Change_RETURNING, nil
 	case was.name != "":
 		return "", 0, fmt.Errorf("the device %.63s does not belong to %s: sign in as its user, or choose another --state", was.name, user.Party.Name)
 	}
 	return stem + strings.ToLower(rand.Text()[:4]), wire.Change_NOBODY, nil
 }
 
-// mayReturnAs goes by the key, since a name passes to other machines. Without one to compare, only a revoked device's place is free.
-func (f former) mayReturnAs(device *wire.Device) error {
-	haveKeys := len(f.key) > 0 && len(device.LastKey()) > 0
-	if haveKeys && !bytes.Equal(f.key, device.LastKey()) || !haveKeys && !device.Revoked {
-		return fmt.Errorf("the name %s may be another machine's, since this one does not have its key: choose another --state, or ask an administrator for a token", f.name)
-	}
-	if slices.ContainsFunc(f.wipes, func(w *wire.Wipe) bool {
-		return control.AwaitsReport(w) && (len(f.key) == 0 || bytes.Equal(w.Key, f.key))
-	}) {
-		return fmt.Errorf("the device %s has been ordered wiped: start its client, and log in once it has removed its synced files", f.name)
-	}
-	return nil
+// awaitsWipe reports an order that a new key would escape.
+func (f former) awaitsWipe() bool {
+	return slices.ContainsFunc(f.wipes, func(w *wire.Wipe) bool {
+		return control.AwaitsReport(w) && slices.ContainsFunc(f.keys, func(key []byte) bool { return bytes.Equal(key, w.Key) })
+	})
 }
 
 // stemOf is how the names begin that a person's logins give one directory of one machine.

@@ -20,6 +20,7 @@ import (
 
 	"vouch/internal/cluster"
 	"vouch/internal/identity"
+	"vouch/internal/rpc"
 	"vouch/internal/signin"
 	"vouch/internal/wire"
 )
@@ -132,7 +133,14 @@ func (s server) redeem(r *http.Request) (string, error) {
 	if err != nil {
 		return "", err
 	}
-	was := former{name: r.PostFormValue("device"), key: identity.Prover(purpose, given.Challenge, r.PostFormValue("proof"))}
+	was := former{name: r.PostFormValue("device")}
+	for _, proof := range r.PostForm["proof"] {
+		if len(was.keys) == maxKeys {
+			break
+		} else if key := identity.Prover(purpose, given.Challenge, proof); key != nil {
+			was.keys = append(was.keys, key)
+		}
+	}
 	if identity.CheckName(was.name) == nil {
 		if was.wipes, err = s.admin.Meta.Wipes(r.Context(), was.name); err != nil {
 			return "", err
@@ -142,8 +150,10 @@ func (s server) redeem(r *http.Request) (string, error) {
 	if err != nil {
 		return "", s.gate.RefuseStranger(r, purpose, err)
 	}
-	tokens, err := s.admin.Invite(r.Context(), &wire.Change{Keep: keep}, user.Party.Name, []string{name}, signin.Patience)
-	if err != nil {
+	tokens, err := s.admin.Invite(r.Context(), &wire.Change{Keep: keep, ProvenKeys: was.keys}, user.Party.Name, []string{name}, signin.Patience)
+	if rpc.CodeOf(err) == rpc.Invalid {
+		return "", s.gate.RefuseStranger(r, purpose, err)
+	} else if err != nil {
 		return "", err
 	}
 	return user.Party.Name + "\n" + tokens[0], nil
