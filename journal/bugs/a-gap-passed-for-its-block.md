@@ -6,6 +6,7 @@
 - **Other routes,** found by listing what leaves a gap in a body: its file is deleted beneath the client and a later block is repaired; an edit is applied to an evicted file; an absent block is set aside for a reader of an older revision. Each read zeros.
 - **Fix:** Presence is recorded. Sums check a read only if the body is whole and holds that block, or the block has been hashed or written there since the last eviction. Otherwise the read hashes the block.
 - **Missed at first:** A second tester found two more gaps. Repairing the end of a stored file that was cut short leaves one in a body that counts as whole, so a page of zeros now needs the hash there too.
+  A third tester made such a gap after the block had been hashed. So a block with a page that sums as a gap is hashed at every read of zeros.
   A crowded disk frees an edit's pages as it moves them, and knew a freed one by its sum. Pages that sum as a gap are now not freed early.
   So a large edit of such a file can fill a crowded disk, where it used to risk its only copy: `issues/refused-for-room`. Freeing them needs a stored record of what has moved.
 - **Still open:** A draft has no hash yet, so damage that zeroes such a page of it passes. So does damage that swaps two such pages. A sum that is not linear would end the kind,

@@ -120,10 +120,10 @@ func (v *Version) readFlat(ctx context.Context, pages []byte, offset int64) erro
 
 func (v *Version) readVerified(block int, pages []byte, within int) (sound bool, _ error) {
 	sums, evictions := v.blockSums(block), v.body.evictions.Load()
-	if present := v.isPresent(block, evictions); sums != nil && (present || v.isWhole(block)) {
+	if isPresent, showsGaps := v.presence(block, evictions); sums != nil && (isPresent || v.isWhole(block)) {
 		n, err := v.readStored(block, pages, within)
 		sound = err == nil && n == len(pages) && v.body.evictions.Load() == evictions && sums.Match(within/pageSize, pages)
-		if !sound || present || !anyPage(pages, isZero) { // Damage can leave a gap in a whole body too.
+		if !sound || showsGaps || !anyPage(pages, isZero) { // Damage can leave a gap in a whole body too.
 			return sound, err
 		}
 	}
@@ -133,7 +133,7 @@ func (v *Version) readVerified(block int, pages []byte, within int) (sound bool,
 		return false, err
 	}
 	copy(pages, data[within:])
-	if v.notePresent(block, evictions); sums == nil {
+	if v.notePresent(block, data, evictions); sums == nil {
 		v.learnSums(block, data)
 	}
 	return true, nil

@@ -13,6 +13,7 @@ import (
 type found struct {
 	hash      wire.Hash
 	evictions uint64
+	showsGaps bool
 }
 
 // isWhole reports whether the body should have every block, and this one in its place.
@@ -22,15 +23,17 @@ func (v *Version) isWhole(block int) bool {
 	return !v.body.partial.Load() && hasBlock(v.body.current, block, v.content.BlockHash(block))
 }
 
-// isPresent reports whether a block has been found in the body since it has had so many evictions.
-func (v *Version) isPresent(block int, evictions uint64) bool {
-	noted, _ := v.body.present.Load(block)
-	return noted == found{v.content.BlockHash(block), evictions}
+// presence reports whether a block has been found in the body since it has had so many evictions, and whether its sums would show a gap.
+func (v *Version) presence(block int, evictions uint64) (isPresent, showsGaps bool) {
+	value, _ := v.body.present.Load(block)
+	noted, _ := value.(found)
+	isPresent = noted.hash == v.content.BlockHash(block) && noted.evictions == evictions
+	return isPresent, isPresent && noted.showsGaps
 }
 
 // notePresent records a block that was hashed or written. evictions is from before that.
-func (v *Version) notePresent(block int, evictions uint64) {
-	v.body.present.Store(block, found{v.content.BlockHash(block), evictions})
+func (v *Version) notePresent(block int, data []byte, evictions uint64) {
+	v.body.present.Store(block, found{v.content.BlockHash(block), evictions, !anyPage(data, sumsAsGap)})
 }
 
 func anyPage(data []byte, is func(page []byte) bool) bool {

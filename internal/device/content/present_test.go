@@ -59,6 +59,7 @@ func TestAnAbsentBlockIsNotReadAsZerosThoughItsSumsMatchThem(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			r := newRig(t, 1)
 			data := r.summingAsZeros(2 * blockSize)
+			clear(data[:pageSize]) // Reading it has the block hashed.
 			v := r.stored(data)
 			defer v.Close()
 			r.requireReads(data, v)

@@ -119,7 +119,7 @@ func (v *Version) fetchAndMend(ctx context.Context, block int) ([]byte, error) {
 		v.store.report(Damage{Name: name, Quarantine: item, Err: err})
 	}
 	if err == nil {
-		v.notePresent(block, evictions)
+		v.notePresent(block, good, evictions)
 		v.keepSums(block, sums)
 	}
 	return good, nil
