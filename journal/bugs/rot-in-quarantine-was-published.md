@@ -10,6 +10,8 @@
 place only if that matches. It refuses `--to` as well, since that may lie in a folder. The error names the kept file, for `cp`.
 Older items are hashed in the background at the first start. What happened to them before then left nothing to tell it by.
 
+A tester found that this refused a file from behind the mount whose program was still writing it. Such an item is not checked once it has grown, until the next start hashes it again.
+
 **Cost.** One more read of each item as it is set aside.
 
 **Tests.** `TestRotInQuarantineShows`, `TestAnItemWhoseBytesHaveChangedIsNotRestored`.

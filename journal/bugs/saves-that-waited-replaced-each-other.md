@@ -38,3 +38,16 @@ A held draft counts as a save if it is held only for what it was made from, or i
 A tester filled a disk that way, so those that were never fsynced now stop at 256 MiB (`TestOnlyFsyncedCopiesOfAHeldFileAreKeptWithoutBound`).
 
 **Tests.** `postponed_test.go`, which also has fifteen ways in which an earlier save must not leave, and `TestASaveThatIsHeldForWhatItWasMadeFromIsNeverDropped`.
+
+## A test that crosses the features
+
+`TestEveryFsyncedSaveOutlastsAnyMixOfFeaturesAndOrders` mixes saves, holds, rules, eviction, moves and kills with a restore, a rollback, a purge, a drop and wipes. Its first 2,000 seeds found:
+
+| What | State |
+|---|---|
+| Saves still replaced each other while the rules could not be read | Fixed: `TestEachSaveOfANewFileOutlastsRulesThatCannotBeRead` |
+| A save has lost a race, and still shows under the original's name as its device goes offline. A restore loses the conflict copy. The device downloads the winner over it before it hears of that | Open: `TestASaveThatLostARaceOutlastsARestoreOfItsCopy` |
+| Two devices each make a first `.vouchignore`, and the later one edits it again. A new file in between waits for the rules, which wait behind it for good | Open: `TestRulesThatLostARaceAndWereEditedHoldUpNothing` |
+| An earlier save of a file that waits for rules is in no revision, after the file has lost its name to a colleague's | Open, and not traced: `-seed 1631 -seeds 1` |
+
+The random test steps around the first two that are open.

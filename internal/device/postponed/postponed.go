@@ -92,7 +92,7 @@ func (p *Saves) Weight() int64 { return p.weight.Load() }
 // Keep takes the last save that a file had at a place, if only a wait has kept that from creating it.
 func (p *Saves) Keep(e tree.File, at *wire.Place) {
 	if e.Agreed != nil || e.Saved.GetContent().GetSize() == 0 || e.Saved.MadeFromHeld || e.Link != 0 || // A link's other name may be ignored.
-		e.Ignored && (!p.cfg.Rules.IsAboutToJudge(e.Key) || p.core.IsCompanion(e.Key)) {
+		e.Ignored && (!p.cfg.Rules.IsUndecided(e.Key) || p.core.IsCompanion(e.Key)) {
 		return
 	}
 	if verbs, _ := plan.Outgoing(&entry.Entry{Kind: e.Kind, Place: at, Saved: e.Saved, Unsent: e.Unsent, Refused: e.Refused}); !slices.Contains(verbs, wire.Op_CREATE) {

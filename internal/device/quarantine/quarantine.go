@@ -29,6 +29,7 @@ import (
 
 	"vouch/internal/clock"
 	"vouch/internal/device/patient"
+	"vouch/internal/device/verdict"
 	"vouch/internal/disk"
 )
 
@@ -67,6 +68,7 @@ type about struct {
 	Source  uint64    `json:"source,omitempty"`
 	Folder  *uint64   `json:"folder,omitempty"` // Nil in an item of the sixth release or earlier, until Migrate.
 	Sum     Sum       `json:"sum,omitempty"`
+	Size    *int64    `json:"size,omitempty"` // Of a file from behind the mount, which its program may still be writing.
 }
 
 // Store is a device's quarantine. It is safe for concurrent use.
@@ -151,7 +153,11 @@ func (s *Store) Move(filePath, reason, source string) (Item, error) {
 			return Item{}, err
 		}
 	}
-	return s.add(s.about(filePath, reason), s.disk.Rename, func(string) (string, error) { return source, nil })
+	described := s.about(filePath, reason)
+	if strings.HasPrefix(reason, string(verdict.Rot)) {
+		described.Size = new(info.Size())
+	}
+	return s.add(described, s.disk.Rename, func(string) (string, error) { return source, nil })
 }
 
 // syncBytes does what a rename does not. Bytes that the disk refuses are still better moved than left.
@@ -299,6 +305,9 @@ func (s *Store) Get(id string) (Item, error) {
 	item := Item{
 		ID: id, Path: string(described.Path), Reason: described.Reason, File: s.disk.Path(kept), Size: info.Size(),
 		Time: described.Time, Source: described.Source, Sum: described.Sum,
+	}
+	if described.Size != nil && *described.Size < item.Size { // Rot adds no bytes.
+		item.Sum = ""
 	}
 	if described.Folder != nil {
 		item.Folder = *described.Folder

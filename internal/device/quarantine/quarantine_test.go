@@ -3,6 +3,7 @@ package quarantine
 import (
 	"math/rand/v2"
 	"os"
+	"strings"
 	"testing"
 	"time"
 
@@ -63,4 +64,19 @@ func TestAMoveLosesNothingAtAnyCrashPoint(t *testing.T) {
 		_, err = store.disk.Lstat("stray")
 		require.True(t, len(items) == 1 || err == nil, "seed %d", seed)
 	}
+}
+
+func TestAStrayThatItsProgramGoesOnWritingHasNotRotted(t *testing.T) {
+	store := boot(faultdisk.New(faultdisk.Memory(), 1))
+	stray, err := store.disk.OpenFile("stray", os.O_RDWR|os.O_CREATE, 0o600)
+	require.NoError(t, err)
+	defer stray.Close()
+	require.NoError(t, text("half")(stray))
+	item, err := store.Move("shared/stray", "rot: it was put behind the mount", "stray")
+	require.NoError(t, err)
+	require.ErrorIs(t, item.Sum.Check(strings.NewReader("calf")), ErrChanged)
+	require.NoError(t, text("half, and the rest")(stray))
+	item, err = store.Get(item.ID)
+	require.NoError(t, err)
+	require.NoError(t, item.Sum.Check(strings.NewReader("half, and the rest")))
 }

@@ -62,7 +62,7 @@ func (s *Store) sumAgain(ctx context.Context, id string) error {
 		return err
 	}
 	if sum := s.sumOf(ctx, kept, item.Reason); sum != item.Sum {
-		return s.redescribe(id, func(described *about) { described.Sum = sum })
+		return s.redescribe(id, func(described *about) { described.Sum, described.Size = sum, nil })
 	}
 	return nil
 }
