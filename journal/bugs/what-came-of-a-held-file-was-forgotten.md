@@ -21,3 +21,4 @@
 - **Tests:** `TestNoStashedStumpIsForgotten`; `TestWhatComesOfAHeldFileIsHeldOrMarkedWhateverComesBetween`, which puts a restart, a crash and two hours into each of seven routes; `TestWhatFormat6KnewOfHeldFilesStillCounts`.
   Against the opposite error, `TestAnOldHeldFileCastsNoDoubtOnLaterEdits`.
 - **Cost:** Up to 2 KB in the index for each of up to 8 states of a held file that is read, for good, and a pass over those at each save. A device that has had none pays nothing.
+- **Open:** The flag on an ignored file that was made from a held one goes with a lost index (`TestWhatIsMadeOfAHeldFileIsStillKnownAfterALostIndex`, marked).
