@@ -46,6 +46,7 @@ func NewRestore(m *Manifest, lost *wire.ClusterMap, now time.Time) *wire.Restore
 	return &wire.Restore{
 		Number:     max(lost.Version+unseen, uint64(max(now.UnixMicro(), 0))),
 		Backup:     m.Hash[:],
+		BeganNs:    m.Began.UnixNano(),
 		LostKeys:   lost.KeysSoFar(),
 		Authority:  lost.Trust.Authority(),
 		FolderBase: lost.Restore.GetFolderBase() + unseen + rand.Uint32N(16*unseen),

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"vouch/internal/blocks/blockclient"
@@ -118,13 +119,15 @@ func TestARehearsalLeavesTheRealClustersDiskAsItWas(t *testing.T) {
 	c.meta.edit(func(m *wire.ClusterMap) {
 		m.Restore, m.Servers[1].PublicKey = &wire.Restore{Number: 7, EmptyDisks: true}, []byte("rehearsed")
 	})
-	server, err := open(Config{
-		Name: n.Name, FS: n.disk.Boot(), IndexFS: n.index, Dialer: c.trust.Dialer(identity.Block, n.Name), Logger: slog.New(slog.DiscardHandler),
-	}, c.meta)
-	require.NoError(t, err)
-	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
-	defer cancel()
-	require.ErrorContains(t, server.Run(ctx), "--take-disks")
+	for _, index := range []vfs.FS{n.index, vfs.NewMem()} {
+		server, err := open(Config{
+			Name: n.Name, FS: n.disk.Boot(), IndexFS: index, Dialer: c.trust.Dialer(identity.Block, n.Name), Logger: slog.New(slog.DiscardHandler),
+		}, c.meta)
+		require.NoError(t, err)
+		ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
+		require.ErrorContains(t, server.Run(ctx), "--take-disks")
+		cancel()
+	}
 
 	c.meta.edit(func(m *wire.ClusterMap) { m.Restore, m.Servers[1].PublicKey = nil, []byte("real") })
 	c.start(n)

@@ -118,7 +118,7 @@ func (s *Server) Run(ctx context.Context) error {
 
 func (s *Server) runSession(ctx context.Context) (err error) {
 	cfg := s.cfg
-	labelled, err := s.checkLabel()
+	label, err := s.checkLabel()
 	if err != nil {
 		return err
 	}
@@ -148,7 +148,7 @@ func (s *Server) runSession(ctx context.Context) (err error) {
 			return err
 		}
 	}
-	if err := s.adopt(ctx, repairer.LastMap(), labelled); err != nil || ctx.Err() != nil {
+	if err := s.adopt(ctx, repairer.LastMap(), label); err != nil || ctx.Err() != nil {
 		return err
 	}
 	ctx, cancel := context.WithCancel(ctx)

@@ -101,6 +101,7 @@ func (a *Admin) Close() {
 
 // Change applies one edit, whole or not at all.
 func (a *Admin) Change(ctx context.Context, change *wire.Change) error {
+	a.HandBack(ctx)
 	if err := a.checkPeopleKnown(ctx, change); err != nil {
 		return err
 	}

@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"slices"
+	"strings"
 
 	"vouch/internal/identity"
 	"vouch/internal/wire"
@@ -44,6 +46,26 @@ func (a *Admin) RemoveAdmins(ctx context.Context, names []string, keepAdded bool
 		removal.KeepAdmins, removal.KeepServers = m.AddedBy(names...)
 	}
 	return a.changeTrust(ctx, &wire.TrustChange{RemoveAdmins: removal})
+}
+
+// repeatRemovals goes by key. What each had added was kept or removed the first time.
+func (a *Admin) repeatRemovals(ctx context.Context, all []*wire.Decision, tell func(string)) error {
+	m, err := a.Meta.FetchMap(ctx)
+	if err != nil {
+		return err
+	}
+	removal := &wire.AdminRemoval{}
+	for _, admin := range m.GetTrust().Serving() {
+		if len(admin.PublicKey) > 0 && slices.ContainsFunc(all, func(d *wire.Decision) bool { return bytes.Equal(d.RemovedAdmin, admin.PublicKey) }) {
+			removal.Names = append(removal.Names, admin.Name)
+		}
+	}
+	if len(removal.Names) == 0 {
+		return nil
+	}
+	removal.KeepAdmins, removal.KeepServers = m.AddedBy(removal.Names...)
+	tell("Removing again the administrators " + strings.Join(removal.Names, ", ") + ". 'vouch admin list-admins' shows what they added, which stays.")
+	return a.Meta.ChangeTrust(ctx, &wire.TrustChange{RemoveAdmins: removal})
 }
 
 func (a *Admin) changeTrust(ctx context.Context, change *wire.TrustChange) error {

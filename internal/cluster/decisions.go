@@ -49,11 +49,13 @@ func (a *Admin) update(ctx context.Context, home string, update func(decisions.C
 }
 
 // HandBack does as a device does when it connects: if the copies within reach show that the servers have gone back,
-// it takes away again the access that they have forgotten about, which raises the alarm. It gives up on a cluster that is down.
+// it takes away again the access that they have forgotten about, which raises the alarm.
+// It comes before a change, which a lost decision would otherwise outrank.
 func (a *Admin) HandBack(ctx context.Context) {
-	asking, cancel := context.WithTimeout(ctx, time.Second)
-	defer cancel()
-	keeping, err := a.Meta.Keeping(asking, &wire.Keeping{})
+	if len(a.unkept) > 0 { // A batch is under way, and has looked.
+		return
+	}
+	keeping, err := a.Meta.Keeping(ctx, &wire.Keeping{})
 	if err != nil {
 		return
 	}
@@ -70,6 +72,7 @@ func (a *Admin) HandBack(ctx context.Context) {
 	}()
 	select {
 	case <-done:
+	case <-ctx.Done():
 	case <-time.After(wire.KeepingTime):
 	}
 }

@@ -60,7 +60,7 @@ func TestAnAbsentNodeGoesInTimeAndADeletedFolderAfter90Days(t *testing.T) {
 	created, err := a.Meta.Change(ctx, &wire.Change{CreateFolders: []string{"old"}})
 	require.NoError(t, err)
 	folder := created.Folders[0]
-	_, err = a.recommit(ctx, folder.Id, []*wire.Op{{Id: randomID(), File: 2, Place: &wire.Place{Directory: wire.RootDirectory, Name: []byte("f")}, Content: &wire.Content{}}}, 0)
+	_, err = a.recommit(ctx, &wire.Order{Folder: folder}, []*wire.Op{{Id: randomID(), File: 2, Place: &wire.Place{Directory: wire.RootDirectory, Name: []byte("f")}, Content: &wire.Content{}}}, nil)
 	require.NoError(t, err)
 	require.NoError(t, a.DeleteFolder(ctx, "old"))
 

@@ -15,6 +15,7 @@ import (
 
 // ChangeAccess is Change for people, groups, farm tokens and the names of folders.
 func (a *Admin) ChangeAccess(ctx context.Context, steps ...*wire.AccessStep) error {
+	a.HandBack(ctx)
 	err := a.Meta.ChangeAccess(ctx, steps...)
 	if err == nil {
 		a.keepDecisions(ctx)

@@ -114,7 +114,7 @@ func (a *Admin) purge(ctx context.Context, order *wire.Order, check func(file ui
 				left = errors.Join(left, err)
 				continue
 			}
-			err := a.Meta.Purge(ctx, &wire.PurgeCommand{Folder: order.Folder.Id, Purge: purge, Device: a.Dialer.Credentials.Peer().Name + wire.AdministratorSuffix})
+			err := a.Meta.Purge(ctx, &wire.PurgeCommand{Folder: order.Folder.Id, Purge: purge, Device: a.author()})
 			if rpc.CodeOf(err) == rpc.Invalid {
 				return "", fmt.Errorf("a purge needs every metadata server upgraded: %w", err)
 			} else if err != nil {

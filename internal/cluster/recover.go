@@ -36,7 +36,9 @@ func (a *Admin) Recover(ctx context.Context, tell func(string)) error {
 		return err
 	}
 	stopped := leaderless(a.Meta.Map(), statuses)
-	if len(stopped) == 0 {
+	if len(stopped) == 0 && a.isUnvouched(ctx) {
+		return a.Meta.Record(ctx, &wire.AuditNote{Action: "go on without the block servers' word, accepting loss", GoingBack: true})
+	} else if len(stopped) == 0 {
 		return errors.New("no group is waiting for a missing disk; see 'vouch admin cluster status'")
 	}
 	var remaining []string
@@ -63,6 +65,14 @@ func (a *Admin) Recover(ctx context.Context, tell func(string)) error {
 	}
 	clock.Sleep(ctx, gatewayLease)
 	return a.override(ctx, &wire.RaftOverride{Servers: remaining, Groups: stopped})
+}
+
+// isUnvouched tries a change that does nothing.
+func (a *Admin) isUnvouched(ctx context.Context) bool {
+	ctx, cancel := context.WithTimeout(ctx, 3*time.Second)
+	defer cancel()
+	err := a.Meta.OrderWipes(ctx, nil)
+	return err != nil && strings.Contains(err.Error(), wire.Unvouched)
 }
 
 func absent(status *wire.MetaStatus) bool { return len(status.Groups) == 0 && status.Problem != "" }

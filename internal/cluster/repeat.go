@@ -29,14 +29,14 @@ func (a *Admin) Repeat(ctx context.Context, homes, waived []string, tell func(st
 	}
 	failures = errors.Join(failures, a.repeatWipes(ctx, all))
 	a.keepDecisions(ctx)
-	unsettled := map[uint64]bool{} // Folders in which an order has just failed, or a rewind been left out.
+	unsettled := map[uint64]bool{} // Folders in which an order has just failed, or been left out.
 	for i, o := range orders {
 		var err error
 		switch {
 		case o.IsWaived():
 		case slices.Contains(waived, o.Name()):
 			tell("Leaving out " + o.About())
-			unsettled[o.Folder.Id] = unsettled[o.Folder.Id] || o.Rewind != nil
+			unsettled[o.Folder.Id] = true
 			err = a.ordered(ctx, &wire.Order{Id: o.Id, Folder: o.Folder, Action: "leave out " + o.About(), Waived: true}, func() (string, error) { return "", nil })
 		default:
 			r := repetition{Admin: a, first: o, tell: tell, unsettled: unsettled, earlier: orders[:i]}
@@ -78,6 +78,8 @@ func (a *Admin) gatherDecisions(ctx context.Context, homes []string) (all []*wir
 	return all, logged, failures, nil
 }
 
+var errActed = errors.New("this cluster has already acted")
+
 // checkWaiver fails unless the cluster is still as it was before an order.
 func (a *Admin) checkWaiver(ctx context.Context, orders []*decisions.Order, name string, isLogged func(*wire.Decision) bool) error {
 	i := slices.IndexFunc(orders, func(o *decisions.Order) bool { return o.Name() == name })
@@ -86,8 +88,14 @@ func (a *Admin) checkWaiver(ctx context.Context, orders []*decisions.Order, name
 	}
 	o := orders[i]
 	history, err := a.history(ctx, o.Folder.Id)
-	if err == nil && !o.IsWaived() && (slices.ContainsFunc(o.Records, isLogged) || slices.ContainsFunc(history.Undoings, o.Undoing().EqualVT)) {
-		return fmt.Errorf("this cluster has already acted on %s, so it cannot be left out. Restore a backup from before it onto empty servers, with --except", o.About())
+	acted := slices.ContainsFunc(history.Undoings, o.Undoing().EqualVT)
+	for _, d := range o.Records { // A backup's control group is later than its shards, and may have logged what they lack.
+		if err == nil && !acted && isLogged(d) {
+			acted, err = history.Has(d.Order)
+		}
+	}
+	if err == nil && !o.IsWaived() && acted {
+		return fmt.Errorf("%w on %s, so it cannot be left out. Restore a backup from before it onto empty servers, with --except", errActed, o.About())
 	}
 	return err
 }
@@ -106,7 +114,7 @@ func (a *Admin) repeatAccess(ctx context.Context, all []*wire.Decision, keeper s
 	if count > 0 {
 		tell(fmt.Sprintf("Repeated decisions on devices and members: %d. 'vouch admin audit' shows them.", count))
 	}
-	return a.repeatSignIn(ctx, all)
+	return errors.Join(a.repeatSignIn(ctx, all), a.repeatRemovals(ctx, all, tell))
 }
 
 func (a *Admin) history(ctx context.Context, folder uint64) (decisions.History, error) {

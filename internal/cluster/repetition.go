@@ -5,7 +5,10 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
+	"time"
 
+	"vouch/internal/blocks/blockclient"
 	"vouch/internal/decisions"
 	"vouch/internal/rpc"
 	"vouch/internal/wire"
@@ -61,6 +64,11 @@ func (r *repetition) run(ctx context.Context, isLogged func(*wire.Decision) bool
 // rewindAgain leaves no trace if the rewind cannot be planned.
 func (r *repetition) rewindAgain(ctx context.Context, order *wire.Order) error {
 	order.Rewind.Through, order.Rewind.Spared, order.Rewind.Repeats = order.Through, order.Spared, r.first.Undoing()
+	if whose := order.Rewind.Device; strings.HasSuffix(whose, wire.AdministratorSuffix) && whose != r.author() && slices.ContainsFunc(r.earlier, func(o *decisions.Order) bool {
+		return o.Folder.Id == order.Folder.Id && o.Undoing() != nil && o.Author == "" && !o.IsWaived() && o.TimeNs > order.Rewind.ToTimeNs
+	}) {
+		return fmt.Errorf("it took back what %s did, and an earlier order does not say who gave it. Leave it out with --except, and rewind by hand", whose)
+	}
 	if _, err := r.PlanRewind(ctx, order.Rewind); rpc.CodeOf(err) == rpc.NotFound {
 		return fmt.Errorf("%w. Leave it out with --except", err)
 	} else if err != nil {
@@ -72,7 +80,7 @@ func (r *repetition) rewindAgain(ctx context.Context, order *wire.Order) error {
 	if err != nil {
 		return err
 	}
-	report, err := r.rewind(ctx, order, plan.Changes(), plan.Left(), r.first.TimeNs)
+	report, err := r.rewind(ctx, order, plan.Changes(), plan.Left(), r.first)
 	for _, step := range plan.Left() {
 		r.tell(fmt.Sprintf("%q is left: %s", step.Path, step.Left))
 	}
@@ -90,6 +98,9 @@ func (r *repetition) purgeAgain(ctx context.Context, order *wire.Order, history 
 	shared, err := history.Shares(r.first.Order)
 	if err != nil {
 		return err
+	}
+	for _, purge := range order.Purges {
+		purge.Repeated = true
 	}
 	return r.purge(ctx, order, func(file uint64) error {
 		var chain []*wire.Revision
@@ -117,18 +128,25 @@ func (r *repetition) dropReach(ctx context.Context, through uint64) (uint64, err
 		return 0, nil
 	}
 	beyond := decisions.Beyond{Through: through}
+	if restore := r.Meta.Map().GetRestore(); time.Unix(0, r.first.TimeNs).UnixMicro() < int64(restore.GetNumber()) { // The order is of the lost cluster.
+		beyond.SinceNs = restore.BeganNs
+	}
 	if err := r.eachRevision(ctx, &wire.HistoryRequest{Folder: folder}, func(revision *wire.Revision, _ []byte) { beyond.Add(revision) }); err != nil {
 		return 0, err
 	}
-	through, whole := beyond.Reach(r.first.Seen(), func(hashes []wire.Hash) bool {
-		missing, err := r.Blocks.Present(ctx, folder, 0, hashes)
-		if err == nil && len(missing) == len(hashes) { // Only this hears every server.
-			missing, err = r.Blocks.Secure(ctx, folder, 0, hashes)
-		}
-		return err != nil || len(missing) < len(hashes)
-	})
+	through, whole := beyond.Reach(r.first.Seen(), func(hashes []wire.Hash) bool { return !r.areCollected(ctx, hashes) })
 	if !whole {
 		r.tell(keptCurrent)
 	}
 	return through, nil
+}
+
+// areCollected allows for one silent server, since a block that was acknowledged is on two.
+func (r *repetition) areCollected(ctx context.Context, hashes []wire.Hash) bool {
+	if missing, err := r.Blocks.Present(ctx, r.first.Folder.Id, 0, hashes); err != nil || len(missing) < len(hashes) {
+		return false
+	}
+	_, err := r.Blocks.Get(ctx, r.first.Folder.Id, hashes[0]) // Present passes over a single copy.
+	silent, _ := r.Blocks.Unreached()
+	return errors.Is(err, blockclient.ErrNotFound) || errors.Is(err, blockclient.ErrUnavailable) && len(silent) == 1
 }

@@ -8,6 +8,7 @@ import (
 
 // ChangeSignIn is Change for the settings of sign-in.
 func (a *Admin) ChangeSignIn(ctx context.Context, change *wire.SignInChange) error {
+	a.HandBack(ctx)
 	err := a.Meta.ChangeSignIn(ctx, change)
 	if err == nil {
 		a.keepDecisions(ctx)

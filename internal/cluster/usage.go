@@ -12,6 +12,7 @@ import (
 	"github.com/dustin/go-humanize"
 
 	"vouch/internal/collect"
+	"vouch/internal/decisions"
 	"vouch/internal/rpc"
 	"vouch/internal/usage"
 	"vouch/internal/wire"
@@ -70,16 +71,15 @@ func (a *Admin) DropHistory(ctx context.Context, folder *wire.Folder, through ui
 	if empty {
 		action = fmt.Sprintf("empty %q and drop its history", folder.Name)
 	}
-	return a.dropHistory(ctx, &wire.Order{Folder: folder, Action: action, Through: through, DropHistory: true, Empty: empty}, nil)
+	return a.dropHistory(ctx, &wire.Order{Folder: folder, Action: action, Through: through, DropHistory: true, Empty: empty, Author: a.author()}, nil)
 }
 
 // dropHistory takes a nil repetition the first time.
 func (a *Admin) dropHistory(ctx context.Context, order *wire.Order, again *repetition) (done Dropped, err error) {
 	folder, through := order.Folder, order.Through
-	var givenNs int64
-	var undoing *wire.Undoing
+	var first *decisions.Order
 	if again != nil {
-		givenNs, undoing = again.first.TimeNs, again.first.Undoing()
+		first = again.first
 	}
 	err = a.ordered(ctx, order, func() (string, error) {
 		// Counting first also fails before any deletion, if the shard cannot yet drop history.
@@ -87,7 +87,7 @@ func (a *Admin) dropHistory(ctx context.Context, order *wire.Order, again *repet
 			return "", err
 		}
 		if order.Empty {
-			if err := a.deleteAll(ctx, order, givenNs, undoing, &done); err != nil {
+			if err := a.deleteAll(ctx, order, first, &done); err != nil {
 				return "", err
 			}
 		}
@@ -135,7 +135,11 @@ func (a *Admin) dropReplaced(ctx context.Context, folder *wire.Folder, through u
 }
 
 // deleteAll commits ordinary deletions, so whatever is saved after the order's position stays. It notes in the order which files those are.
-func (a *Admin) deleteAll(ctx context.Context, order *wire.Order, givenNs int64, first *wire.Undoing, done *Dropped) error {
+func (a *Admin) deleteAll(ctx context.Context, order *wire.Order, first *decisions.Order, done *Dropped) error {
+	var seen *wire.Undoing
+	if first != nil {
+		seen = first.Seen()
+	}
 	folder, directories, spared := order.Folder.Id, map[uint64]*wire.Revision{}, map[uint64]bool{}
 	for _, file := range order.Spared {
 		spared[file] = true
@@ -156,7 +160,7 @@ func (a *Admin) deleteAll(ctx context.Context, order *wire.Order, givenNs int64,
 		var files []*wire.Revision
 		for _, r := range page.Revisions {
 			switch {
-			case !r.Within(order.Through, first) || spared[r.File]:
+			case !r.Within(order.Through, seen) || spared[r.File]:
 				count(r.File, false)
 			case r.Kind == wire.Kind_DIRECTORY:
 				directories[r.File] = r
@@ -164,11 +168,11 @@ func (a *Admin) deleteAll(ctx context.Context, order *wire.Order, givenNs int64,
 				files = append(files, r)
 			}
 		}
-		if err := a.delete(ctx, folder, files, givenNs, count); err != nil {
+		if err := a.delete(ctx, order, files, first, count); err != nil {
 			return err
 		}
 		if len(page.NextPage) == 0 {
-			return a.delete(ctx, folder, deepestFirst(directories), givenNs, count)
+			return a.delete(ctx, order, deepestFirst(directories), first, count)
 		}
 		request = &wire.SnapshotRequest{Folder: folder, Page: page.NextPage}
 	}
@@ -186,14 +190,14 @@ func deepestFirst(directories map[uint64]*wire.Revision) (sorted []*wire.Revisio
 	return sorted
 }
 
-func (a *Admin) delete(ctx context.Context, folder uint64, revisions []*wire.Revision, givenNs int64, count func(file uint64, deleted bool)) error {
+func (a *Admin) delete(ctx context.Context, order *wire.Order, revisions []*wire.Revision, first *decisions.Order, count func(file uint64, deleted bool)) error {
 	for batch := range slices.Chunk(revisions, wire.MaxCommitOps) {
 		ops := make([]*wire.Op, len(batch))
 		for i, r := range batch {
 			// With an origin it counts as a rewind does: as meant, and as no mass change.
 			ops[i] = &wire.Op{Id: randomID(), Verb: wire.Op_DELETE, File: r.File, Parent: r.Id, Kind: r.Kind, Place: r.Place, Origin: &wire.Origin{}}
 		}
-		outcomes, err := a.recommit(ctx, folder, ops, givenNs)
+		outcomes, err := a.recommit(ctx, order, ops, first)
 		if err != nil {
 			return err
 		}

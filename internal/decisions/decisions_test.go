@@ -142,3 +142,22 @@ func TestHowFarARepeatedDropGoesPastItsReach(t *testing.T) {
 		require.Equal(t, c.whole, whole, name)
 	}
 }
+
+func TestARepeatedDropKeepsWhatWasDeletedWhileTheBackupRan(t *testing.T) {
+	beyond := decisions.Beyond{Through: 2, SinceNs: 15}
+	beyond.Add(&wire.Revision{Seq: 1, TimeNs: 10, File: 1, Content: &wire.Content{Hashes: make([]byte, wire.HashSize)}})
+	beyond.Add(&wire.Revision{Seq: 2, TimeNs: 20, File: 1, Deleted: true})
+	through, whole := beyond.Reach(&wire.Undoing{Through: 2}, func([]wire.Hash) bool { return true })
+	require.EqualValues(t, 1, through)
+	require.False(t, whole)
+}
+
+func TestAShardLacksAnOrderThatFellDuringTheBackup(t *testing.T) {
+	emptying := &wire.Order{DropHistory: true, Empty: true, Through: 8, End: &wire.Cursor{Seq: 10, TimeNs: 10}}
+	for head, want := range map[uint64]bool{8: false, 9: true, 10: true} {
+		history := decisions.History{Head: &wire.Cursor{Seq: head}, TimeOf: func(seq uint64) (int64, error) { return int64(seq), nil }}
+		has, err := history.Has(emptying)
+		require.NoError(t, err)
+		require.Equal(t, want, has, head)
+	}
+}

@@ -127,6 +127,15 @@ func parting(ours, theirs []*wire.Fork) uint64 {
 	return safe.Parting(forks[0], forks[1])
 }
 
+// Has reports whether a history may have something of what an order did when it was recorded.
+func (h History) Has(record *wire.Order) (bool, error) {
+	shared, err := h.Shares(record)
+	if record.DropHistory && !record.Empty {
+		return h.Expired.GetSeq() >= record.Through, err
+	}
+	return shared >= record.End.GetSeq() || record.Purges == nil && shared > record.Through, err
+}
+
 // Lacks reports whether a history may lack what an order did, and how far the order reaches in it.
 // logged says whether the cluster still has a record.
 func (h History) Lacks(o *Order, logged func(*wire.Decision) bool) (lacks bool, through uint64, _ error) {

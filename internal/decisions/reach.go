@@ -9,11 +9,11 @@ import (
 // A repeated order destroys only what it destroyed the first time, and what the servers have lost may have been
 // the reason why that was safe. So wherever the folder is not as the order found it, the history stays.
 
-// Unsettles reports a rewind that has been left out, or has left more files than at first, since a later order was given.
-// What it brought back is then only in history, where that order did not find it.
+// Unsettles reports an order that has been left out, or a rewind that has left more files than at first, since a later order was given.
+// What was to be rescued is then only in history, where that order did not find it.
 func (o *Order) Unsettles(later *Order) bool {
-	return o.Rewind != nil && o.Folder.Id == later.Folder.Id && slices.ContainsFunc(o.Records, func(d *wire.Decision) bool {
-		return d.TimeNs > later.TimeNs && (d.Order.Waived || len(d.Order.Spared) > len(o.Spared))
+	return o.Folder.Id == later.Folder.Id && slices.ContainsFunc(o.Records, func(d *wire.Decision) bool {
+		return d.TimeNs > later.TimeNs && (d.Order.Waived || o.Rewind != nil && len(d.Order.Spared) > len(o.Spared))
 	})
 }
 
@@ -22,7 +22,7 @@ func (o *Order) Unsettles(later *Order) bool {
 func (o *Order) HasLaterWork(chain []*wire.Revision, shared uint64) bool {
 	seen, endNs := map[string]bool{"": true}, o.End.GetTimeNs()
 	for _, r := range chain {
-		if hashes := string(r.Content.GetHashes()); r.Seq <= shared && r.TimeNs <= endNs || r.Lost != nil && r.Lost.TimeNs <= endNs {
+		if hashes := string(r.Content.GetHashes()); r.Seq <= shared && r.TimeNs <= endNs || r.Lost != nil && r.Lost.TimeNs <= endNs || r.IsOfRepeatedOrder() {
 			seen[hashes] = true
 		} else if !seen[hashes] {
 			return true
@@ -37,7 +37,9 @@ type Replacement struct{ Old, New *wire.Revision }
 // Beyond gathers the replacements past a drop's reach. What they replaced was current when the histories parted,
 // and may be all that is left of a copy that a member made before the order.
 type Beyond struct {
-	Through      uint64
+	Through uint64
+	// SinceNs, if set, is when the backup began. A copy made after that may be in a shard that was backed up earlier.
+	SinceNs      int64
 	Replacements []Replacement
 	current      map[uint64]*wire.Revision
 }
@@ -46,6 +48,9 @@ type Beyond struct {
 func (b *Beyond) Add(r *wire.Revision) {
 	if b.current == nil {
 		b.current = map[uint64]*wire.Revision{}
+	}
+	if b.SinceNs != 0 && r.TimeNs >= b.SinceNs {
+		b.Through = min(b.Through, r.Seq-1)
 	}
 	if old := b.current[r.File]; old != nil && r.Seq > b.Through {
 		b.Replacements = append(b.Replacements, Replacement{old, r})
@@ -63,7 +68,7 @@ func (b *Beyond) Reach(first *wire.Undoing, anyStored func([]wire.Hash) bool) (t
 		}
 	}
 	through = b.Through
-	isRepeated := func(c Replacement) bool { return c.New.Within(b.Through, first) }
+	isRepeated := func(c Replacement) bool { return c.New.Within(max(b.Through, first.GetThrough()), first) }
 	for i, c := range b.Replacements {
 		var freed []wire.Hash
 		for _, hash := range wire.SplitHashes(c.Old.Content.GetHashes()) {

@@ -237,7 +237,7 @@ func (s *Server) decideAs(ctx context.Context, actor string, command *wire.Contr
 		return nil, err
 	}
 	if command.Caller != nil {
-		if err := s.checkWitnessed(command.Change); err != nil {
+		if err := s.checkWitnessed(command); err != nil {
 			return nil, err
 		}
 	}

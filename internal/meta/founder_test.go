@@ -62,10 +62,10 @@ func testASoleVoter(t *testing.T) {
 	c.eventually(func() bool {
 		server, err := c.admin.Server("meta1")
 		require.NoError(t, err)
-		_, err = wire.MetaChange.Do(ctx, server, &wire.Change{Id: make([]byte, wire.IDSize), CreateFolders: []string{"film"}})
+		_, err = wire.MetaChange.Do(ctx, server, &wire.Change{Id: make([]byte, wire.IDSize), RemoveServers: []string{"block3"}})
 		require.Error(t, err, "as many are silent as vouch")
 		return strings.Contains(err.Error(), "until a block server confirms")
 	}, "a refusal")
-	c.change(&wire.Change{RemoveServers: []string{"block3"}})
+	require.NoError(t, c.admin.Record(ctx, &wire.AuditNote{Action: "recover", GoingBack: true}))
 	c.newFolder("film")
 }

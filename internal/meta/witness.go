@@ -64,6 +64,9 @@ func (s *Server) weighWitness(request *wire.WitnessRequest) (testimony, error) {
 // witness gives out a group's newest mark, or stops the group if it has lost the caller's.
 func (s *Server) witness(ctx context.Context, conn *rpc.Conn, request *wire.WitnessRequest) (*wire.WitnessReply, error) {
 	t, err := s.weighWitness(request)
+	if err != nil {
+		s.host.Witness(request.Group, request.Seen)
+	}
 	if err != nil || !t.hasSeen || !t.hasAsked || t.mark.Index == 0 || s.host.Leader(request.Group) != s.cfg.Name { // Only a lack needs a quorum's word.
 		if err := s.host.Barrier(ctx, request.Group); err != nil {
 			return nil, redirect(err)
@@ -134,20 +137,16 @@ func (s *Server) isVouchedFor() bool {
 }
 
 // checkWitnessed keeps a sole voter from acknowledging an administrator's command before block servers have vouched
-// for its history. Those can always be added and removed, in case they are lost.
-func (s *Server) checkWitnessed(change *wire.Change) error {
-	if s.isVouchedFor() {
+// for its history, or a recovery has. Block servers can always be added, in case all are lost.
+func (s *Server) checkWitnessed(command *wire.ControlCommand) error {
+	if command.Note.GetGoingBack() {
+		s.witnesses.enough.Store(true)
+	}
+	added := command.Change.GetPutServers()
+	if s.isVouchedFor() || len(added) > 0 && len(added) == command.Change.Items() && !slices.ContainsFunc(added, func(a *wire.Server) bool { return a.Role != string(identity.Block) }) {
 		return nil
 	}
-	named := slices.Clone(change.GetPutServers())
-	for _, name := range change.GetRemoveServers() {
-		named = append(named, s.peers.Map().Server(name))
-	}
-	if len(named) > 0 && len(named) == change.Items() && !slices.ContainsFunc(named, func(a *wire.Server) bool { return a.GetRole() != string(identity.Block) }) {
-		return nil
-	}
-	return rpc.Errorf(rpc.Unavailable, "%s is the only metadata server, and changes nothing until a block server confirms that it is up to date, "+
-		"and more do so than are down: start them, or remove those that are dead", s.cfg.Name)
+	return rpc.Errorf(rpc.Unavailable, "%s %s, and more do so than are down: start them. If they are gone for good, see `vouch admin cluster recover --help`", s.cfg.Name, wire.Unvouched)
 }
 
 func (s *Server) halt(group uint32, witness string, seen *wire.HistoryMark) error {

@@ -32,6 +32,7 @@ type Restore struct {
 	LostKeys      [][]byte               `protobuf:"bytes,4,rep,name=lost_keys,json=lostKeys,proto3" json:"lost_keys,omitempty"`        // Of the servers that were lost, by which their disks are known.
 	Authority     uint32                 `protobuf:"varint,5,opt,name=authority,proto3" json:"authority,omitempty"`                     // The one in use at the backup.
 	EmptyDisks    bool                   `protobuf:"varint,6,opt,name=empty_disks,json=emptyDisks,proto3" json:"empty_disks,omitempty"` // Its block servers take no disk of the cluster that was backed up, which may be alive.
+	BeganNs       int64                  `protobuf:"varint,7,opt,name=began_ns,json=beganNs,proto3" json:"began_ns,omitempty"`          // The backup's. Each shard is from a later instant of its own.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -106,6 +107,13 @@ func (x *Restore) GetEmptyDisks() bool {
 		return x.EmptyDisks
 	}
 	return false
+}
+
+func (x *Restore) GetBeganNs() int64 {
+	if x != nil {
+		return x.BeganNs
+	}
+	return 0
 }
 
 // ExportRequest asks a group's leader for its state as it is now. The leader
@@ -405,7 +413,7 @@ var File_backup_proto protoreflect.FileDescriptor
 
 const file_backup_proto_rawDesc = "" +
 	"\n" +
-	"\fbackup.proto\x12\x05vouch\"\xb6\x01\n" +
+	"\fbackup.proto\x12\x05vouch\"\xd1\x01\n" +
 	"\aRestore\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x16\n" +
 	"\x06backup\x18\x02 \x01(\fR\x06backup\x12\x1f\n" +
@@ -414,7 +422,8 @@ const file_backup_proto_rawDesc = "" +
 	"\tlost_keys\x18\x04 \x03(\fR\blostKeys\x12\x1c\n" +
 	"\tauthority\x18\x05 \x01(\rR\tauthority\x12\x1f\n" +
 	"\vempty_disks\x18\x06 \x01(\bR\n" +
-	"emptyDisks\"=\n" +
+	"emptyDisks\x12\x19\n" +
+	"\bbegan_ns\x18\a \x01(\x03R\abeganNs\"=\n" +
 	"\rExportRequest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x16\n" +
 	"\x06unless\x18\x02 \x01(\fR\x06unless\"!\n" +

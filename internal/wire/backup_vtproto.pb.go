@@ -28,6 +28,7 @@ func (m *Restore) CloneVT() *Restore {
 	r.FolderBase = m.FolderBase
 	r.Authority = m.Authority
 	r.EmptyDisks = m.EmptyDisks
+	r.BeganNs = m.BeganNs
 	if rhs := m.Backup; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -224,6 +225,9 @@ func (this *Restore) EqualVT(that *Restore) bool {
 	if this.EmptyDisks != that.EmptyDisks {
 		return false
 	}
+	if this.BeganNs != that.BeganNs {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -404,6 +408,11 @@ func (m *Restore) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.BeganNs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BeganNs))
+		i--
+		dAtA[i] = 0x38
 	}
 	if m.EmptyDisks {
 		i--
@@ -751,6 +760,9 @@ func (m *Restore) SizeVT() (n int) {
 	if m.EmptyDisks {
 		n += 2
 	}
+	if m.BeganNs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.BeganNs))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1028,6 +1040,25 @@ func (m *Restore) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.EmptyDisks = bool(v != 0)
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BeganNs", wireType)
+			}
+			m.BeganNs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.BeganNs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1838,6 +1869,25 @@ func (m *Restore) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.EmptyDisks = bool(v != 0)
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BeganNs", wireType)
+			}
+			m.BeganNs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.BeganNs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -13,13 +13,16 @@ const KeepingTime = 3 * time.Second
 const WasUndone = "an administrator had undone it before the servers went back"
 
 // Within reports whether a revision is one that an order with this reach concerns. Those that an earlier order made
-// as it was repeated count too. They are an administrator's only ones with an earlier time of save.
+// as it was repeated count too.
 // So does what was sent again in ignorance of first, which is nil unless the order is being repeated.
 // A rollback uses positions again and leaves no trace of where, so nothing counts by its position if it came after first.
 func (r *Revision) Within(through uint64, first *Undoing) bool {
 	endNs := first.GetEnd().GetTimeNs()
-	return r.Seq <= through && (endNs == 0 || r.TimeNs <= endNs) || r.ByAdministrator() && r.SavedNs != 0 || r.Lost.Missed(first)
+	return r.Seq <= through && (endNs == 0 || r.TimeNs <= endNs) || r.IsOfRepeatedOrder() || r.Lost.Missed(first)
 }
+
+// IsOfRepeatedOrder tells those by their earlier time of save, which no other revision of an administrator's has.
+func (r *Revision) IsOfRepeatedOrder() bool { return r.ByAdministrator() && r.SavedNs != 0 }
 
 // Missed reports whether an order saw some work whose author has not heard of it. Either may be nil.
 func (l *Lost) Missed(u *Undoing) bool {
@@ -55,3 +58,6 @@ func StandingAgainst(device string, all []*Undoing) (standing []*Undoing) {
 	}
 	return standing
 }
+
+// Unvouched is in the refusal of a sole metadata server that may be from before its cluster grew.
+const Unvouched = "is the only metadata server, and changes nothing until a block server confirms that it is up to date"

@@ -23,7 +23,7 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-// Decision is one entry in the control group's log of them. It is a restriction, an order, a wipe or the settings of sign-in.
+// Decision is one entry in the control group's log of them. It is a restriction, an order, a wipe, a removal or the settings of sign-in.
 type Decision struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	TimeNs        int64                  `protobuf:"varint,1,opt,name=time_ns,json=timeNs,proto3" json:"time_ns,omitempty"`
@@ -31,6 +31,7 @@ type Decision struct {
 	Order         *Order                 `protobuf:"bytes,3,opt,name=order,proto3" json:"order,omitempty"`
 	Wipe          *Wipe                  `protobuf:"bytes,4,opt,name=wipe,proto3" json:"wipe,omitempty"`
 	SignIn        *SignIn                `protobuf:"bytes,180,opt,name=sign_in,json=signIn,proto3" json:"sign_in,omitempty"`
+	RemovedAdmin  []byte                 `protobuf:"bytes,5,opt,name=removed_admin,json=removedAdmin,proto3" json:"removed_admin,omitempty"` // Their key.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -100,6 +101,13 @@ func (x *Decision) GetSignIn() *SignIn {
 	return nil
 }
 
+func (x *Decision) GetRemovedAdmin() []byte {
+	if x != nil {
+		return x.RemovedAdmin
+	}
+	return nil
+}
+
 // Order is what an administrator did to a folder's files or history. One that is repeated is logged again, with its new positions.
 type Order struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -111,6 +119,8 @@ type Order struct {
 	Forks    []*Fork                `protobuf:"bytes,6,rep,name=forks,proto3" json:"forks,omitempty"`        // and the history that this is in.
 	Recalled uint64                 `protobuf:"varint,8,opt,name=recalled,proto3" json:"recalled,omitempty"` // The folder's, then.
 	Waived   bool                   `protobuf:"varint,7,opt,name=waived,proto3" json:"waived,omitempty"`     // It was a mistake, and is never to be repeated.
+	Author   string                 `protobuf:"bytes,15,opt,name=author,proto3" json:"author,omitempty"`     // Of its revisions, and the time of the first of them. Later rewinds may name either.
+	BeganNs  int64                  `protobuf:"varint,16,opt,name=began_ns,json=beganNs,proto3" json:"began_ns,omitempty"`
 	// It did one of these.
 	Rewind        *RewindRequest `protobuf:"bytes,10,opt,name=rewind,proto3" json:"rewind,omitempty"`
 	DropHistory   bool           `protobuf:"varint,11,opt,name=drop_history,json=dropHistory,proto3" json:"drop_history,omitempty"`
@@ -205,6 +215,20 @@ func (x *Order) GetWaived() bool {
 		return x.Waived
 	}
 	return false
+}
+
+func (x *Order) GetAuthor() string {
+	if x != nil {
+		return x.Author
+	}
+	return ""
+}
+
+func (x *Order) GetBeganNs() int64 {
+	if x != nil {
+		return x.BeganNs
+	}
+	return 0
 }
 
 func (x *Order) GetRewind() *RewindRequest {
@@ -429,13 +453,14 @@ var File_decisions_proto protoreflect.FileDescriptor
 const file_decisions_proto_rawDesc = "" +
 	"\n" +
 	"\x0fdecisions.proto\x12\x05vouch\x1a\rcontrol.proto\x1a\ffolder.proto\x1a\vmodel.proto\x1a\fsignin.proto\x1a\n" +
-	"wipe.proto\"\xc7\x01\n" +
+	"wipe.proto\"\xec\x01\n" +
 	"\bDecision\x12\x17\n" +
 	"\atime_ns\x18\x01 \x01(\x03R\x06timeNs\x124\n" +
 	"\vrestriction\x18\x02 \x01(\v2\x12.vouch.RestrictionR\vrestriction\x12\"\n" +
 	"\x05order\x18\x03 \x01(\v2\f.vouch.OrderR\x05order\x12\x1f\n" +
 	"\x04wipe\x18\x04 \x01(\v2\v.vouch.WipeR\x04wipe\x12'\n" +
-	"\asign_in\x18\xb4\x01 \x01(\v2\r.vouch.SignInR\x06signIn\"\x8d\x03\n" +
+	"\asign_in\x18\xb4\x01 \x01(\v2\r.vouch.SignInR\x06signIn\x12#\n" +
+	"\rremoved_admin\x18\x05 \x01(\fR\fremovedAdmin\"\xc0\x03\n" +
 	"\x05Order\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12%\n" +
 	"\x06folder\x18\x02 \x01(\v2\r.vouch.FolderR\x06folder\x12\x16\n" +
@@ -444,7 +469,9 @@ const file_decisions_proto_rawDesc = "" +
 	"\x03end\x18\x05 \x01(\v2\r.vouch.CursorR\x03end\x12!\n" +
 	"\x05forks\x18\x06 \x03(\v2\v.vouch.ForkR\x05forks\x12\x1a\n" +
 	"\brecalled\x18\b \x01(\x04R\brecalled\x12\x16\n" +
-	"\x06waived\x18\a \x01(\bR\x06waived\x12,\n" +
+	"\x06waived\x18\a \x01(\bR\x06waived\x12\x16\n" +
+	"\x06author\x18\x0f \x01(\tR\x06author\x12\x19\n" +
+	"\bbegan_ns\x18\x10 \x01(\x03R\abeganNs\x12,\n" +
 	"\x06rewind\x18\n" +
 	" \x01(\v2\x14.vouch.RewindRequestR\x06rewind\x12!\n" +
 	"\fdrop_history\x18\v \x01(\bR\vdropHistory\x12$\n" +

@@ -31,6 +31,11 @@ func (m *Decision) CloneVT() *Decision {
 	r.Order = m.Order.CloneVT()
 	r.Wipe = m.Wipe.CloneVT()
 	r.SignIn = m.SignIn.CloneVT()
+	if rhs := m.RemovedAdmin; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.RemovedAdmin = tmpBytes
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -53,6 +58,8 @@ func (m *Order) CloneVT() *Order {
 	r.End = m.End.CloneVT()
 	r.Recalled = m.Recalled
 	r.Waived = m.Waived
+	r.Author = m.Author
+	r.BeganNs = m.BeganNs
 	r.Rewind = m.Rewind.CloneVT()
 	r.DropHistory = m.DropHistory
 	r.Empty = m.Empty
@@ -183,6 +190,9 @@ func (this *Decision) EqualVT(that *Decision) bool {
 	if !this.Wipe.EqualVT(that.Wipe) {
 		return false
 	}
+	if string(this.RemovedAdmin) != string(that.RemovedAdmin) {
+		return false
+	}
 	if !this.SignIn.EqualVT(that.SignIn) {
 		return false
 	}
@@ -274,6 +284,12 @@ func (this *Order) EqualVT(that *Order) bool {
 				return false
 			}
 		}
+	}
+	if this.Author != that.Author {
+		return false
+	}
+	if this.BeganNs != that.BeganNs {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -422,6 +438,13 @@ func (m *Decision) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xa2
 	}
+	if len(m.RemovedAdmin) > 0 {
+		i -= len(m.RemovedAdmin)
+		copy(dAtA[i:], m.RemovedAdmin)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.RemovedAdmin)))
+		i--
+		dAtA[i] = 0x2a
+	}
 	if m.Wipe != nil {
 		size, err := m.Wipe.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -489,6 +512,20 @@ func (m *Order) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.BeganNs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BeganNs))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x80
+	}
+	if len(m.Author) > 0 {
+		i -= len(m.Author)
+		copy(dAtA[i:], m.Author)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Author)))
+		i--
+		dAtA[i] = 0x7a
 	}
 	if len(m.Purges) > 0 {
 		for iNdEx := len(m.Purges) - 1; iNdEx >= 0; iNdEx-- {
@@ -791,6 +828,10 @@ func (m *Decision) SizeVT() (n int) {
 		l = m.Wipe.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	l = len(m.RemovedAdmin)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	if m.SignIn != nil {
 		l = m.SignIn.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -854,6 +895,13 @@ func (m *Order) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	l = len(m.Author)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.BeganNs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.BeganNs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1076,6 +1124,40 @@ func (m *Decision) UnmarshalVT(dAtA []byte) error {
 			}
 			if err := m.Wipe.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
+			}
+			iNdEx = postIndex
+		case 5:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RemovedAdmin", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.RemovedAdmin = append(m.RemovedAdmin[:0], dAtA[iNdEx:postIndex]...)
+			if m.RemovedAdmin == nil {
+				m.RemovedAdmin = []byte{}
 			}
 			iNdEx = postIndex
 		case 180:
@@ -1557,6 +1639,57 @@ func (m *Order) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 15:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Author", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Author = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
+		case 16:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BeganNs", wireType)
+			}
+			m.BeganNs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.BeganNs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2089,6 +2222,37 @@ func (m *Decision) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 5:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RemovedAdmin", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.RemovedAdmin = dAtA[iNdEx:postIndex]
+			iNdEx = postIndex
 		case 180:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field SignIn", wireType)
@@ -2569,6 +2733,61 @@ func (m *Order) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 15:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Author", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			var stringValue string
+			if intStringLen > 0 {
+				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
+			}
+			m.Author = stringValue
+			iNdEx = postIndex
+		case 16:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BeganNs", wireType)
+			}
+			m.BeganNs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.BeganNs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -745,6 +745,7 @@ type Purge struct {
 	Paths         [][]byte               `protobuf:"bytes,2,rep,name=paths,proto3" json:"paths,omitempty"` // Those that it has had in its folder, by which a quarantine knows it.
 	TimeNs        int64                  `protobuf:"fixed64,3,opt,name=time_ns,json=timeNs,proto3" json:"time_ns,omitempty"`
 	Outlines      []uint64               `protobuf:"fixed64,4,rep,packed,name=outlines,proto3" json:"outlines,omitempty"` // The Outline of each of its latest revisions.
+	Repeated      bool                   `protobuf:"varint,5,opt,name=repeated,proto3" json:"repeated,omitempty"`         // The servers had lost it, so the file may have been in use since its time.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -805,6 +806,13 @@ func (x *Purge) GetOutlines() []uint64 {
 		return x.Outlines
 	}
 	return nil
+}
+
+func (x *Purge) GetRepeated() bool {
+	if x != nil {
+		return x.Repeated
+	}
+	return false
 }
 
 // Fork is where a restore or a recovery went on with a folder's log. Any history that it gave up shares no more than that.
@@ -1746,12 +1754,13 @@ const file_model_proto_rawDesc = "" +
 	"\x04save\x18\xaa\x01 \x01(\fR\x04save\x12 \n" +
 	"\vauthor_user\x18\xa0\x01 \x01(\tR\n" +
 	"authorUser\x12$\n" +
-	"\rreplaced_user\x18\xa1\x01 \x01(\tR\freplacedUser\"f\n" +
+	"\rreplaced_user\x18\xa1\x01 \x01(\tR\freplacedUser\"\x82\x01\n" +
 	"\x05Purge\x12\x12\n" +
 	"\x04file\x18\x01 \x01(\x06R\x04file\x12\x14\n" +
 	"\x05paths\x18\x02 \x03(\fR\x05paths\x12\x17\n" +
 	"\atime_ns\x18\x03 \x01(\x10R\x06timeNs\x12\x1a\n" +
-	"\boutlines\x18\x04 \x03(\x06R\boutlines\"(\n" +
+	"\boutlines\x18\x04 \x03(\x06R\boutlines\x12\x1a\n" +
+	"\brepeated\x18\x05 \x01(\bR\brepeated\"(\n" +
 	"\x04Fork\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x10\n" +
 	"\x03seq\x18\x02 \x01(\x04R\x03seq\"`\n" +

@@ -210,6 +210,7 @@ func (m *Purge) CloneVT() *Purge {
 	r := new(Purge)
 	r.File = m.File
 	r.TimeNs = m.TimeNs
+	r.Repeated = m.Repeated
 	if rhs := m.Paths; rhs != nil {
 		tmpContainer := make([][]byte, len(rhs))
 		for k, v := range rhs {
@@ -766,6 +767,9 @@ func (this *Purge) EqualVT(that *Purge) bool {
 		if vx != vy {
 			return false
 		}
+	}
+	if this.Repeated != that.Repeated {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1692,6 +1696,16 @@ func (m *Purge) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Repeated {
+		i--
+		if m.Repeated {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x28
 	}
 	if len(m.Outlines) > 0 {
 		for iNdEx := len(m.Outlines) - 1; iNdEx >= 0; iNdEx-- {
@@ -2758,6 +2772,9 @@ func (m *Purge) SizeVT() (n int) {
 	}
 	if len(m.Outlines) > 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.Outlines)*8)) + len(m.Outlines)*8
+	}
+	if m.Repeated {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4625,6 +4642,26 @@ func (m *Purge) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field Outlines", wireType)
 			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Repeated", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Repeated = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8049,6 +8086,26 @@ func (m *Purge) UnmarshalVTUnsafe(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field Outlines", wireType)
 			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Repeated", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Repeated = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -116,10 +116,9 @@ type RaftRecord struct {
 	Commit        uint64                 `protobuf:"varint,3,opt,name=commit,proto3" json:"commit,omitempty"`                        // A lower bound.
 	StartTerm     uint64                 `protobuf:"varint,4,opt,name=start_term,json=startTerm,proto3" json:"start_term,omitempty"` // The log holds what follows this entry.
 	StartIndex    uint64                 `protobuf:"varint,5,opt,name=start_index,json=startIndex,proto3" json:"start_index,omitempty"`
-	Lost          bool                   `protobuf:"varint,6,opt,name=lost,proto3" json:"lost,omitempty"`                               // The disk was lost, and the replica has not yet caught up.
-	RemovedBy     *RaftMembers           `protobuf:"bytes,7,opt,name=removed_by,json=removedBy,proto3" json:"removed_by,omitempty"`     // Set once the replica has left and been erased.
-	MissedTerm    uint64                 `protobuf:"varint,8,opt,name=missed_term,json=missedTerm,proto3" json:"missed_term,omitempty"` // An entry that a witness has seen, and has lately found the group to lack.
-	MissedIndex   uint64                 `protobuf:"varint,9,opt,name=missed_index,json=missedIndex,proto3" json:"missed_index,omitempty"`
+	Lost          bool                   `protobuf:"varint,6,opt,name=lost,proto3" json:"lost,omitempty"`                           // The disk was lost, and the replica has not yet caught up.
+	RemovedBy     *RaftMembers           `protobuf:"bytes,7,opt,name=removed_by,json=removedBy,proto3" json:"removed_by,omitempty"` // Set once the replica has left and been erased.
+	Witnessed     *RaftWitnessed         `protobuf:"bytes,8,opt,name=witnessed,proto3" json:"witnessed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -203,18 +202,72 @@ func (x *RaftRecord) GetRemovedBy() *RaftMembers {
 	return nil
 }
 
-func (x *RaftRecord) GetMissedTerm() uint64 {
+func (x *RaftRecord) GetWitnessed() *RaftWitnessed {
 	if x != nil {
-		return x.MissedTerm
+		return x.Witnessed
+	}
+	return nil
+}
+
+// RaftWitnessed is the last entry that a witness has spoken of while its group was not serving.
+type RaftWitnessed struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Term          uint64                 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
+	Index         uint64                 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
+	Missed        bool                   `protobuf:"varint,3,opt,name=missed,proto3" json:"missed,omitempty"` // A leader was found to lack it.
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RaftWitnessed) Reset() {
+	*x = RaftWitnessed{}
+	mi := &file_replica_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RaftWitnessed) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RaftWitnessed) ProtoMessage() {}
+
+func (x *RaftWitnessed) ProtoReflect() protoreflect.Message {
+	mi := &file_replica_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RaftWitnessed.ProtoReflect.Descriptor instead.
+func (*RaftWitnessed) Descriptor() ([]byte, []int) {
+	return file_replica_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *RaftWitnessed) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
 	}
 	return 0
 }
 
-func (x *RaftRecord) GetMissedIndex() uint64 {
+func (x *RaftWitnessed) GetIndex() uint64 {
 	if x != nil {
-		return x.MissedIndex
+		return x.Index
 	}
 	return 0
+}
+
+func (x *RaftWitnessed) GetMissed() bool {
+	if x != nil {
+		return x.Missed
+	}
+	return false
 }
 
 type RaftEntry struct {
@@ -228,7 +281,7 @@ type RaftEntry struct {
 
 func (x *RaftEntry) Reset() {
 	*x = RaftEntry{}
-	mi := &file_replica_proto_msgTypes[2]
+	mi := &file_replica_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -240,7 +293,7 @@ func (x *RaftEntry) String() string {
 func (*RaftEntry) ProtoMessage() {}
 
 func (x *RaftEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_replica_proto_msgTypes[2]
+	mi := &file_replica_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -253,7 +306,7 @@ func (x *RaftEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaftEntry.ProtoReflect.Descriptor instead.
 func (*RaftEntry) Descriptor() ([]byte, []int) {
-	return file_replica_proto_rawDescGZIP(), []int{2}
+	return file_replica_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *RaftEntry) GetTerm() uint64 {
@@ -290,15 +343,14 @@ type RaftReport struct {
 	Before        *RaftReport            `protobuf:"bytes,8,opt,name=before,proto3" json:"before,omitempty"`                            // What it would have said as its disk failed, if the process has lasted since.
 	CommitTerm    uint64                 `protobuf:"varint,9,opt,name=commit_term,json=commitTerm,proto3" json:"commit_term,omitempty"` // The last entry that it knows to be committed.
 	CommitIndex   uint64                 `protobuf:"varint,10,opt,name=commit_index,json=commitIndex,proto3" json:"commit_index,omitempty"`
-	MissedTerm    uint64                 `protobuf:"varint,11,opt,name=missed_term,json=missedTerm,proto3" json:"missed_term,omitempty"` // As in its record.
-	MissedIndex   uint64                 `protobuf:"varint,12,opt,name=missed_index,json=missedIndex,proto3" json:"missed_index,omitempty"`
+	Witnessed     *RaftWitnessed         `protobuf:"bytes,11,opt,name=witnessed,proto3" json:"witnessed,omitempty"` // As in its record.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RaftReport) Reset() {
 	*x = RaftReport{}
-	mi := &file_replica_proto_msgTypes[3]
+	mi := &file_replica_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -310,7 +362,7 @@ func (x *RaftReport) String() string {
 func (*RaftReport) ProtoMessage() {}
 
 func (x *RaftReport) ProtoReflect() protoreflect.Message {
-	mi := &file_replica_proto_msgTypes[3]
+	mi := &file_replica_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -323,7 +375,7 @@ func (x *RaftReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaftReport.ProtoReflect.Descriptor instead.
 func (*RaftReport) Descriptor() ([]byte, []int) {
-	return file_replica_proto_rawDescGZIP(), []int{3}
+	return file_replica_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *RaftReport) GetInquiry() uint64 {
@@ -396,18 +448,11 @@ func (x *RaftReport) GetCommitIndex() uint64 {
 	return 0
 }
 
-func (x *RaftReport) GetMissedTerm() uint64 {
+func (x *RaftReport) GetWitnessed() *RaftWitnessed {
 	if x != nil {
-		return x.MissedTerm
+		return x.Witnessed
 	}
-	return 0
-}
-
-func (x *RaftReport) GetMissedIndex() uint64 {
-	if x != nil {
-		return x.MissedIndex
-	}
-	return 0
+	return nil
 }
 
 // RaftMessage is an inquiry, a report, or a message of the Raft library.
@@ -433,7 +478,7 @@ type RaftMessage struct {
 
 func (x *RaftMessage) Reset() {
 	*x = RaftMessage{}
-	mi := &file_replica_proto_msgTypes[4]
+	mi := &file_replica_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -445,7 +490,7 @@ func (x *RaftMessage) String() string {
 func (*RaftMessage) ProtoMessage() {}
 
 func (x *RaftMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_replica_proto_msgTypes[4]
+	mi := &file_replica_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -458,7 +503,7 @@ func (x *RaftMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaftMessage.ProtoReflect.Descriptor instead.
 func (*RaftMessage) Descriptor() ([]byte, []int) {
-	return file_replica_proto_rawDescGZIP(), []int{4}
+	return file_replica_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *RaftMessage) GetGroup() uint32 {
@@ -573,7 +618,7 @@ type RaftBatch struct {
 
 func (x *RaftBatch) Reset() {
 	*x = RaftBatch{}
-	mi := &file_replica_proto_msgTypes[5]
+	mi := &file_replica_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -585,7 +630,7 @@ func (x *RaftBatch) String() string {
 func (*RaftBatch) ProtoMessage() {}
 
 func (x *RaftBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_replica_proto_msgTypes[5]
+	mi := &file_replica_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -598,7 +643,7 @@ func (x *RaftBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaftBatch.ProtoReflect.Descriptor instead.
 func (*RaftBatch) Descriptor() ([]byte, []int) {
-	return file_replica_proto_rawDescGZIP(), []int{5}
+	return file_replica_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *RaftBatch) GetMessages() []*RaftMessage {
@@ -648,7 +693,7 @@ type RaftSnapshotChunk struct {
 
 func (x *RaftSnapshotChunk) Reset() {
 	*x = RaftSnapshotChunk{}
-	mi := &file_replica_proto_msgTypes[6]
+	mi := &file_replica_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -660,7 +705,7 @@ func (x *RaftSnapshotChunk) String() string {
 func (*RaftSnapshotChunk) ProtoMessage() {}
 
 func (x *RaftSnapshotChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_replica_proto_msgTypes[6]
+	mi := &file_replica_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -673,7 +718,7 @@ func (x *RaftSnapshotChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaftSnapshotChunk.ProtoReflect.Descriptor instead.
 func (*RaftSnapshotChunk) Descriptor() ([]byte, []int) {
-	return file_replica_proto_rawDescGZIP(), []int{6}
+	return file_replica_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *RaftSnapshotChunk) GetKeys() [][]byte {
@@ -711,7 +756,7 @@ type RaftSnapshotHeader struct {
 
 func (x *RaftSnapshotHeader) Reset() {
 	*x = RaftSnapshotHeader{}
-	mi := &file_replica_proto_msgTypes[7]
+	mi := &file_replica_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -723,7 +768,7 @@ func (x *RaftSnapshotHeader) String() string {
 func (*RaftSnapshotHeader) ProtoMessage() {}
 
 func (x *RaftSnapshotHeader) ProtoReflect() protoreflect.Message {
-	mi := &file_replica_proto_msgTypes[7]
+	mi := &file_replica_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -736,7 +781,7 @@ func (x *RaftSnapshotHeader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaftSnapshotHeader.ProtoReflect.Descriptor instead.
 func (*RaftSnapshotHeader) Descriptor() ([]byte, []int) {
-	return file_replica_proto_rawDescGZIP(), []int{7}
+	return file_replica_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *RaftSnapshotHeader) GetGroup() uint32 {
@@ -785,7 +830,7 @@ type RaftOverride struct {
 
 func (x *RaftOverride) Reset() {
 	*x = RaftOverride{}
-	mi := &file_replica_proto_msgTypes[8]
+	mi := &file_replica_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -797,7 +842,7 @@ func (x *RaftOverride) String() string {
 func (*RaftOverride) ProtoMessage() {}
 
 func (x *RaftOverride) ProtoReflect() protoreflect.Message {
-	mi := &file_replica_proto_msgTypes[8]
+	mi := &file_replica_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -810,7 +855,7 @@ func (x *RaftOverride) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaftOverride.ProtoReflect.Descriptor instead.
 func (*RaftOverride) Descriptor() ([]byte, []int) {
-	return file_replica_proto_rawDescGZIP(), []int{8}
+	return file_replica_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *RaftOverride) GetServers() []string {
@@ -837,7 +882,7 @@ type RaftOverrideReply struct {
 
 func (x *RaftOverrideReply) Reset() {
 	*x = RaftOverrideReply{}
-	mi := &file_replica_proto_msgTypes[9]
+	mi := &file_replica_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -849,7 +894,7 @@ func (x *RaftOverrideReply) String() string {
 func (*RaftOverrideReply) ProtoMessage() {}
 
 func (x *RaftOverrideReply) ProtoReflect() protoreflect.Message {
-	mi := &file_replica_proto_msgTypes[9]
+	mi := &file_replica_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -862,7 +907,7 @@ func (x *RaftOverrideReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaftOverrideReply.ProtoReflect.Descriptor instead.
 func (*RaftOverrideReply) Descriptor() ([]byte, []int) {
-	return file_replica_proto_rawDescGZIP(), []int{9}
+	return file_replica_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *RaftOverrideReply) GetGroups() []uint32 {
@@ -884,7 +929,7 @@ const file_replica_proto_rawDesc = "" +
 	"\blearners\x18\x04 \x03(\tR\blearners\x12\x1f\n" +
 	"\vmap_version\x18\x05 \x01(\x04R\n" +
 	"mapVersion\x12\x19\n" +
-	"\balone_in\x18\x06 \x01(\x04R\aaloneIn\"\x97\x02\n" +
+	"\balone_in\x18\x06 \x01(\x04R\aaloneIn\"\x87\x02\n" +
 	"\n" +
 	"RaftRecord\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x12\n" +
@@ -896,14 +941,16 @@ const file_replica_proto_rawDesc = "" +
 	"startIndex\x12\x12\n" +
 	"\x04lost\x18\x06 \x01(\bR\x04lost\x121\n" +
 	"\n" +
-	"removed_by\x18\a \x01(\v2\x12.vouch.RaftMembersR\tremovedBy\x12\x1f\n" +
-	"\vmissed_term\x18\b \x01(\x04R\n" +
-	"missedTerm\x12!\n" +
-	"\fmissed_index\x18\t \x01(\x04R\vmissedIndex\"\\\n" +
+	"removed_by\x18\a \x01(\v2\x12.vouch.RaftMembersR\tremovedBy\x122\n" +
+	"\twitnessed\x18\b \x01(\v2\x14.vouch.RaftWitnessedR\twitnessed\"Q\n" +
+	"\rRaftWitnessed\x12\x12\n" +
+	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x16\n" +
+	"\x06missed\x18\x03 \x01(\bR\x06missed\"\\\n" +
 	"\tRaftEntry\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12'\n" +
 	"\x0fchanges_members\x18\x02 \x01(\bR\x0echangesMembers\x12\x12\n" +
-	"\x04data\x18\x03 \x01(\fR\x04data\"\x9b\x03\n" +
+	"\x04data\x18\x03 \x01(\fR\x04data\"\x8b\x03\n" +
 	"\n" +
 	"RaftReport\x12\x18\n" +
 	"\ainquiry\x18\x01 \x01(\x04R\ainquiry\x12\x12\n" +
@@ -918,10 +965,8 @@ const file_replica_proto_rawDesc = "" +
 	"\vcommit_term\x18\t \x01(\x04R\n" +
 	"commitTerm\x12!\n" +
 	"\fcommit_index\x18\n" +
-	" \x01(\x04R\vcommitIndex\x12\x1f\n" +
-	"\vmissed_term\x18\v \x01(\x04R\n" +
-	"missedTerm\x12!\n" +
-	"\fmissed_index\x18\f \x01(\x04R\vmissedIndex\"\x8a\x03\n" +
+	" \x01(\x04R\vcommitIndex\x122\n" +
+	"\twitnessed\x18\v \x01(\v2\x14.vouch.RaftWitnessedR\twitnessed\"\x8a\x03\n" +
 	"\vRaftMessage\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x12\n" +
 	"\x04type\x18\x02 \x01(\x05R\x04type\x12\x12\n" +
@@ -977,35 +1022,38 @@ func file_replica_proto_rawDescGZIP() []byte {
 	return file_replica_proto_rawDescData
 }
 
-var file_replica_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_replica_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_replica_proto_goTypes = []any{
 	(*RaftMembers)(nil),        // 0: vouch.RaftMembers
 	(*RaftRecord)(nil),         // 1: vouch.RaftRecord
-	(*RaftEntry)(nil),          // 2: vouch.RaftEntry
-	(*RaftReport)(nil),         // 3: vouch.RaftReport
-	(*RaftMessage)(nil),        // 4: vouch.RaftMessage
-	(*RaftBatch)(nil),          // 5: vouch.RaftBatch
-	(*RaftSnapshotChunk)(nil),  // 6: vouch.RaftSnapshotChunk
-	(*RaftSnapshotHeader)(nil), // 7: vouch.RaftSnapshotHeader
-	(*RaftOverride)(nil),       // 8: vouch.RaftOverride
-	(*RaftOverrideReply)(nil),  // 9: vouch.RaftOverrideReply
-	(*ClusterMap)(nil),         // 10: vouch.ClusterMap
+	(*RaftWitnessed)(nil),      // 2: vouch.RaftWitnessed
+	(*RaftEntry)(nil),          // 3: vouch.RaftEntry
+	(*RaftReport)(nil),         // 4: vouch.RaftReport
+	(*RaftMessage)(nil),        // 5: vouch.RaftMessage
+	(*RaftBatch)(nil),          // 6: vouch.RaftBatch
+	(*RaftSnapshotChunk)(nil),  // 7: vouch.RaftSnapshotChunk
+	(*RaftSnapshotHeader)(nil), // 8: vouch.RaftSnapshotHeader
+	(*RaftOverride)(nil),       // 9: vouch.RaftOverride
+	(*RaftOverrideReply)(nil),  // 10: vouch.RaftOverrideReply
+	(*ClusterMap)(nil),         // 11: vouch.ClusterMap
 }
 var file_replica_proto_depIdxs = []int32{
 	0,  // 0: vouch.RaftRecord.removed_by:type_name -> vouch.RaftMembers
-	0,  // 1: vouch.RaftReport.members:type_name -> vouch.RaftMembers
-	0,  // 2: vouch.RaftReport.proposed:type_name -> vouch.RaftMembers
-	3,  // 3: vouch.RaftReport.before:type_name -> vouch.RaftReport
-	2,  // 4: vouch.RaftMessage.entries:type_name -> vouch.RaftEntry
-	3,  // 5: vouch.RaftMessage.report:type_name -> vouch.RaftReport
-	4,  // 6: vouch.RaftBatch.messages:type_name -> vouch.RaftMessage
-	10, // 7: vouch.RaftBatch.map:type_name -> vouch.ClusterMap
-	0,  // 8: vouch.RaftSnapshotHeader.members:type_name -> vouch.RaftMembers
-	9,  // [9:9] is the sub-list for method output_type
-	9,  // [9:9] is the sub-list for method input_type
-	9,  // [9:9] is the sub-list for extension type_name
-	9,  // [9:9] is the sub-list for extension extendee
-	0,  // [0:9] is the sub-list for field type_name
+	2,  // 1: vouch.RaftRecord.witnessed:type_name -> vouch.RaftWitnessed
+	0,  // 2: vouch.RaftReport.members:type_name -> vouch.RaftMembers
+	0,  // 3: vouch.RaftReport.proposed:type_name -> vouch.RaftMembers
+	4,  // 4: vouch.RaftReport.before:type_name -> vouch.RaftReport
+	2,  // 5: vouch.RaftReport.witnessed:type_name -> vouch.RaftWitnessed
+	3,  // 6: vouch.RaftMessage.entries:type_name -> vouch.RaftEntry
+	4,  // 7: vouch.RaftMessage.report:type_name -> vouch.RaftReport
+	5,  // 8: vouch.RaftBatch.messages:type_name -> vouch.RaftMessage
+	11, // 9: vouch.RaftBatch.map:type_name -> vouch.ClusterMap
+	0,  // 10: vouch.RaftSnapshotHeader.members:type_name -> vouch.RaftMembers
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_replica_proto_init() }
@@ -1014,14 +1062,14 @@ func file_replica_proto_init() {
 		return
 	}
 	file_control_proto_init()
-	file_replica_proto_msgTypes[5].OneofWrappers = []any{}
+	file_replica_proto_msgTypes[6].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_replica_proto_rawDesc), len(file_replica_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   10,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

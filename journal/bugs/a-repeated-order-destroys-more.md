@@ -15,6 +15,17 @@ Keeping later revisions of a purged file as a new file: they may be edits of the
 
 A folder's history is now read anew for each order. It had been kept across the folder's own drops, which failed the next order.
 
+**Two more testers** then found a regression and six other routes.
+
+| How it showed | Fix |
+|---|---|
+| The regression: after a rewind and a drop, a repeated purge took the rewind's revision for later work, and no load finished | A repeated order's revisions count as seen |
+| A repeated purge destroyed an unsent save made since the first, and a later file of that name in quarantine | The purge says that it is repeated. A device then goes by its time, and sets a later save aside |
+| A file was moved between shards while the backup ran, so that only the first folder's history had it, and a repeated drop took that | The drop stops where the backup began |
+| A rewind to the time of an earlier one's revision undid that too, and one aimed at an administrator found nothing | A repeat has the author and the exact time of the order's first revision |
+| One lost block, or a device that the backup lacks, failed a rewind at every load | That file is left and named. The check against typos is skipped |
+| An order that fell during the backup could not be left out | The shard is asked, and not the control group's log |
+
 **Cost.** After a restore, an emptied folder's last files take room until `drop-history` is run. A repeated drop reads the folder's retained history once.
 
-**Tests.** The last four in `test/backup/repeated_test.go`, and `TestHowFarARepeatedDropGoesPastItsReach`.
+**Tests.** The last five in `test/backup/repeated_test.go`, the last three in `decisions/decisions_test.go`, `TestARepeatedPurgeSetsAsideOnlyWhatWasSavedSinceTheFirst`, and the testers' scripts in `test/issues`.

@@ -9,6 +9,9 @@
 | After a rollback a removed member read, with no alarm, beside a running `decisions keep` | Copies of the log were only ever extended | Whoever finds a copy ahead of the log hands back its restrictions, as a device does, which raises the alarm. `cluster status` looks too |
 | An old trial backup silenced the alarm about decisions that had not reached the real ones | Any directory counted | Only that of the newest backup does |
 
+A tester then rolled back the settings directories too, which brought back a removed administrator, so that is now a decision. And our first version handed back only after a change,
+which the lost decision then undid. It now looks first.
+
 `cluster recover` also repeats the restrictions before it lets the shards go on.
 
 **Rejected.** A count for each directory of backups: one directory has different paths on different machines, and each unused path would be an alarm for good.
@@ -17,4 +20,4 @@ Repeating orders on files unasked: they destroy, and may be the very mistake tha
 **Cost.** Control format 5. Tokens that were waiting at a recovery or a rollback have to be made again.
 
 **Tests.** `TestANodeThatTheBackupNeverKnewStaysRevoked`, `TestARevokedInvitationShowsARollbackAndEndsAgain`, `TestAGroupThatGoesBackPastARemovalEndsThoseTokensAgain`,
-`TestStatusHandsBackWhatARollbackForgotThoughNoDeviceConnects` and `TestDecisionsCountAsKeptOnlyBesideTheNewestBackup`.
+`TestTheFirstChangeAfterARollbackStandsAndARemovedAdministratorDoesNot`, `TestStatusHandsBackWhatARollbackForgotThoughNoDeviceConnects` and `TestDecisionsCountAsKeptOnlyBesideTheNewestBackup`.

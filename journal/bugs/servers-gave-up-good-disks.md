@@ -7,19 +7,20 @@
 Two metadata servers were started on older disks by mistake, and the witnesses stopped the shard. The third server had followed them into later terms. When the newer disks
 came back its log won the election, and they erased themselves as after a recovery.
 
-**Fix.** A report now has the last entry that is known to be committed, so the gate can see two histories. The entry that a witness missed is stored and passed on, and a log that went on without it gives way
-to one that has it. With no witness, the history that fewer voters hold gives way. Any replica that gives up commits first copies its database aside, by hard links.
+**Fix.** A report now has the last entry that is known to be committed, so the gate can see two histories. A witness also tells replicas that are not serving what it has seen. That entry is stored and passed on, and a log that went on without it gives way
+to one that has it. A replica resists a contradicting leader for 30 s, so that the witnesses can speak. Any replica that gives up commits first copies its database aside, by hard links.
 What has been applied is synced each second, or a killed server would not know that its last entry was committed. A start skips 16 terms, since two histories that use one term look like one to Raft.
 
 **Our first version** stored only that a history had been stopped. With one newer disk put back it failed about one run in ten: that disk held the entry without knowing it committed, or the
 stopped replica erased itself before its follower had heard. Naming the entry answers both.
+Our second let the history that fewer voters hold give way. A tester put back two disks that differed only by an election, and they outvoted an acknowledged save. Only a witness can tell.
 
 **Rejected.** Keeping a stop across restarts: an operator who then rolls back the witnesses too has a sound cold backup, which must serve. So 30 s under a leader ends the memory.
 
 ## A rehearsal collected the live cluster's blocks
 
-A restored cluster has the same authority, and so the same label. **Fix.** Its block servers refuse a disk whose last map is from before the restore, unless `restore init --take-disks` gave that cluster up.
-Telling a rehearsal by its gateways' addresses was rejected as a guess.
+A restored cluster has the same authority, and so the same label. **Fix.** Its block servers refuse a disk whose label or last map is from before the restore, unless `restore init --take-disks` gave that cluster up.
+Telling a rehearsal by its gateways' addresses was rejected as a guess. We first went by the last map alone, which a tester took away with the index.
 
 ## Read errors that passed
 
@@ -35,7 +36,7 @@ An empty one is given no mark until then, or it would vouch at its next call. A 
 
 ## Cost
 
-One more fsync a second on a metadata server that has applied anything. A sole metadata server that restarts while half of the block servers are down takes no administrator's change until they are started or removed.
+One more fsync a second on a metadata server that has applied anything. A sole metadata server that restarts while half of the block servers are down takes no administrator's change until they are started, or `cluster recover` is run. (We first let their removal through, and a tester had a lone founder confirm one and erase it.)
 A pack with a bad sector at a rebuild keeps its room until someone deletes it. Keeping surviving disks needs a flag.
 
 ## Tests

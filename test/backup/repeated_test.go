@@ -8,7 +8,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"vouch/internal/cluster"
 	"vouch/internal/testbed"
+	"vouch/internal/wire"
 )
 
 func TestARepeatedDropKeepsWhatAMemberHadBroughtBack(t *testing.T) {
@@ -155,4 +157,48 @@ func TestARepeatedPurgeLeavesAFileThatWasSavedSinceAndNamesIt(t *testing.T) {
 	require.NoFileExists(t, ana.Path("moved"))
 	bed.RunAdmin("purge", "shared/report", "--yes").OK()
 	bed.RunAdmin("decisions", "repeat").OK()
+}
+
+func TestRepeatedRewindsKnowEachOtherByTheirFirstAuthorAndTime(t *testing.T) {
+	t.Parallel()
+	bed, archive, home := testbed.Start(t, 1), t.TempDir(), filepath.Join(t.TempDir(), "console")
+	bed.RunAdmin("add-admin", "console", home).OK()
+	admin, err := cluster.OpenAdmin(home)
+	require.NoError(t, err)
+	defer admin.Close()
+	folder, err := admin.Meta.Folder(t.Context(), "shared")
+	require.NoError(t, err)
+	rewind := func(toNs int64, device string) (madeNs int64) {
+		request := &wire.RewindRequest{Folder: folder.Id, ToTimeNs: toNs, Device: device}
+		plan, err := admin.PlanRewind(t.Context(), request)
+		require.NoError(t, err)
+		_, err = admin.Rewind(t.Context(), folder, request, plan.Changes(), plan.Left(), "in a test")
+		require.NoError(t, err)
+		page, err := admin.Meta.Snapshot(t.Context(), &wire.SnapshotRequest{Folder: folder.Id})
+		require.NoError(t, err)
+		return page.Cursor.TimeNs
+	}
+	ana := bed.Device(1)
+	ana.Write("scene", "good")
+	ana.Write("keys", "secret")
+	ana.Wait()
+	healthy := time.Now()
+	ana.Write("scene", "spoilt")
+	ana.Write("keys", "spoilt too")
+	ana.Wait()
+	spoilt := time.Now()
+	take(bed, archive)
+	bed.Shutdown(ana.Name)
+	mended := rewind(healthy.UnixNano(), "")
+	rewind(spoilt.UnixNano(), "") // A mistake, which the next takes back.
+	rewind(mended, "console"+wire.AdministratorSuffix)
+	bed.RunAdmin("folder", "drop-history", "shared", "--yes").OK()
+	bed.RunAdmin("purge", "shared/keys", "--yes").OK()
+
+	beginRestore(t, bed, archive)
+	time.Sleep(time.Second) // No repeated revision is dated nearer than that.
+	bed.RunAdmin("restore", "load", archive).OK()
+	openRestored(t, bed, ana)
+	require.Equal(t, "good", ana.Read("scene"))
+	require.NoFileExists(t, ana.Path("keys"))
 }

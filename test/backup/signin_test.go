@@ -86,3 +86,17 @@ func TestDecisionsCountAsKeptOnlyBesideTheNewestBackup(t *testing.T) {
 	require.NoError(t, os.Rename(archive, archive+".elsewhere"))
 	require.Contains(t, bed.RunAdmin("device", "revoke", "dev1").Stderr, "not yet beside the backups")
 }
+
+func TestTheFirstChangeAfterARollbackStandsAndARemovedAdministratorDoesNot(t *testing.T) {
+	t.Parallel()
+	bed := testbed.Start(t, 1)
+	bed.Shutdown("dev1")
+	bed.RunAdmin("add-admin", "eve", filepath.Join(t.TempDir(), "eve")).OK()
+	rollBack := snapshotServers(t, bed, true)
+	bed.RunAdmin("member", "remove", "shared", "dev1").OK()
+	bed.RunAdmin("remove-admin", "eve").OK()
+	rollBack()
+	bed.RunAdmin("member", "add", "shared", "dev1").OK()
+	require.Contains(t, bed.RunAdmin("member", "list", "shared").OK(), "dev1")
+	require.Contains(t, bed.RunAdmin("list-admins").OK(), "removed by")
+}

@@ -18,7 +18,9 @@ func statusCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "status", Short: "Show how the servers and devices are; exit 1 if anything is wrong", Args: cobra.NoArgs}
 	asJSON := cliutil.JSONFlag(cmd)
 	return connected(cmd, func(ctx context.Context, admin *cluster.Admin, _ []string) (err error) {
-		admin.HandBack(ctx)
+		briefly, cancel := context.WithTimeout(ctx, 2*time.Second) // The cluster may be down.
+		defer cancel()
+		admin.HandBack(briefly)
 		report := health.Judge(admin.Survey.Facts(ctx, 0))
 		if *asJSON {
 			err = cliutil.PrintJSON(cmd.OutOrStdout(), struct {

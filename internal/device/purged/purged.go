@@ -24,6 +24,8 @@ type Core interface {
 	tree.Tree
 	// Drop keeps nothing of a file, not even work that builds on it. The core is locked.
 	Drop(tree.Key)
+	// SetAsideSince quarantines a file's unsent save, if that was made after a time. The core is locked.
+	SetAsideSince(_ tree.Key, timeNs int64, reason string)
 	// FinishErrands returns once all that is on its way to quarantine is there. The core is not locked.
 	FinishErrands() error
 }
@@ -47,11 +49,14 @@ func In(revisions []*wire.Revision) (purges []*wire.Purge) {
 	return purges
 }
 
+// savedBetween marks the one item of a purged file that a repeated purge leaves.
+const savedBetween = "replaced: " + wire.WasPurged + " again, after the servers went back, and this was saved in between"
+
 // doomed is what a quarantine must lose. Its paths are within the folder.
 type doomed struct {
 	folder uint64
 	files  map[uint64]bool
-	paths  map[string]bool      // Of files that were still here, so that no later one can have had them.
+	paths  map[string]bool      // Of files that were still here, so that no later one can have had them, unless the servers went back.
 	until  map[string]time.Time // For other paths.
 }
 
@@ -62,7 +67,7 @@ func newDoomed(folder uint64) doomed {
 func (d doomed) add(p *wire.Purge, isHere bool) {
 	d.files[p.File] = true
 	for _, within := range p.Paths {
-		if path, at := string(within), time.Unix(0, p.TimeNs); isHere {
+		if path, at := string(within), time.Unix(0, p.TimeNs); isHere && !p.Repeated {
 			d.paths[path] = true
 		} else if at.After(d.until[path]) {
 			d.until[path] = at
@@ -80,6 +85,9 @@ func (p Purger) drop(d doomed) error {
 	return p.Quarantine.DropAll(func(item quarantine.Item) bool {
 		_, within, _ := strings.Cut(item.Path, "/")
 		owner, hasOwner := database.Owner(within)
+		if strings.HasPrefix(item.Reason, savedBetween) {
+			return item.Folder == d.folder && d.hasPath(within, item.Time)
+		}
 		return d.files[item.Source] || item.Folder == d.folder &&
 			(d.hasPath(within, item.Time) && !p.isOfLivingFile(item) || hasOwner && d.hasPath(owner, item.Time) && p.isJournal(item))
 	})
@@ -118,7 +126,11 @@ func (p Purger) Take(folder uint64, purges []*wire.Purge) error {
 		isHere := e.Entry != nil && e.Kind != wire.Kind_DIRECTORY
 		if d.add(purge, isHere); isHere {
 			_, within, _ := strings.Cut(p.Core.Path(e), "/")
-			d.paths[within] = true
+			if purge.Repeated {
+				p.Core.SetAsideSince(e.Key, purge.TimeNs, savedBetween)
+			} else {
+				d.paths[within] = true
+			}
 			p.Core.Drop(e.Key)
 		}
 		if f.Rebuilding {

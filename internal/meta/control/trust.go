@@ -32,6 +32,7 @@ type trustEdit struct {
 	trust      *wire.Trust
 	caller     identity.Peer
 	actions    []string
+	removed    [][]byte // Administrators' keys.
 	inviters   []string // Their unused tokens are to be cancelled.
 }
 
@@ -58,6 +59,11 @@ func (m *machine) changeTrust(change *wire.TrustChange) error {
 	m.Map = e.clusterMap
 	kv.Save(m.tx, kv.Table(mapTag), m.Map)
 	m.record(e.actor(), e.actions, cancelled)
+	for _, key := range e.removed {
+		if m.command.Format >= formats.Leavers && len(key) > 0 {
+			m.log(&wire.Decision{RemovedAdmin: key})
+		}
+	}
 	if len(e.inviters) > 0 {
 		m.endTokensOf(e.actor(), func(maker string, _ int64) bool { return maker == "" || slices.Contains(e.inviters, maker) })
 	}
@@ -209,6 +215,7 @@ func (e *trustEdit) remove(leaves func(*wire.Administrator) bool) {
 		if e.inviters = append(e.inviters, admin.Name); admin.AddedBy == "" {
 			e.inviters = append(e.inviters, "") // They may have made those from before makers were recorded.
 		}
+		e.removed = append(e.removed, admin.PublicKey)
 		e.say("%s", removedAdmin+admin.Name)
 	}
 }

@@ -67,7 +67,7 @@ func (c *Client) Find(ctx context.Context, request *wire.FindRequest) (*wire.Fin
 // that does not exist is NotFound, so that a typo cannot pass for nothing to undo.
 func (c *Client) Rewind(ctx context.Context, request *wire.RewindRequest) (*wire.RewindReply, error) {
 	reply, err := call(ctx, c, wire.ShardOf(request.Folder), bulk, wire.MetaRewind, request)
-	if err != nil || request.Device == "" || len(reply.Steps) > 0 || reply.DeviceSeen {
+	if err != nil || request.Device == "" || request.Repeats != nil || len(reply.Steps) > 0 || reply.DeviceSeen {
 		return reply, err
 	}
 	if _, err = c.Access(ctx, &wire.AccessRequest{Device: request.Device}); rpc.CodeOf(err) == rpc.NotFound {

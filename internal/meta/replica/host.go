@@ -247,6 +247,16 @@ func (h *Host) Halt(group uint32, loss consensus.Loss) {
 	}
 }
 
+// Witness tells a replica that is not serving of an entry that its group once committed.
+func (h *Host) Witness(group uint32, seen *wire.HistoryMark) {
+	if g, err := h.group(group); err == nil && seen != nil && seen.Restore == h.Map().GetRestore().GetNumber() {
+		g.run.act(func() {
+			g.replica.Witness(&wire.RaftWitnessed{Term: seen.Term, Index: seen.Index})
+			g.touch()
+		})
+	}
+}
+
 // Era returns how far recoveries have taken a group, as consensus.Era counts.
 func (h *Host) Era(group uint32) uint64 { return consensus.Era(h.Group(group).Term) }
 

@@ -121,7 +121,7 @@ const inquiryTicks = 5
 // inquire asks for the reports that are missing, and now and then for fresh
 // ones: a floor may have been overwritten, or the group may have moved on.
 func (r *Replica) inquire() {
-	if r.raft != nil && r.floor == (Position{}) && r.leader != raft.None && !r.passedMissed() {
+	if r.raft != nil && r.floor == (Position{}) && r.leader != raft.None && !r.passedWitnessed() {
 		return
 	}
 	if !r.hosted() && r.caller == "" {
@@ -140,7 +140,7 @@ func (r *Replica) report(inquiry uint64) *wire.RaftReport {
 	report := &wire.RaftReport{
 		Inquiry: inquiry, Term: r.record.Term, LastTerm: r.log.last.Term, LastIndex: r.log.last.Index,
 		Lost: r.record.Lost || r.log.members == nil, Members: r.log.members, Before: r.Before,
-		CommitIndex: r.record.Commit, MissedTerm: r.record.MissedTerm, MissedIndex: r.record.MissedIndex,
+		CommitIndex: r.record.Commit, Witnessed: r.record.Witnessed,
 	}
 	report.CommitTerm, _ = r.log.Term(r.record.Commit) // Zero says nothing.
 	if report.Members == nil {
@@ -243,7 +243,7 @@ func (r *Replica) erase(removedBy *wire.RaftMembers) {
 		return
 	}
 	r.write.Erase, r.write.Drop = true, []Span{wholeLog}
-	r.record, r.recordChanged = &wire.RaftRecord{Term: r.record.Term, RemovedBy: removedBy, MissedTerm: r.record.MissedTerm, MissedIndex: r.record.MissedIndex}, true
+	r.record, r.recordChanged = &wire.RaftRecord{Term: r.record.Term, RemovedBy: removedBy, Witnessed: r.record.Witnessed}, true
 	r.log.reset(Position{}, nil)
 	r.raft, r.leader, r.state, r.replicated = nil, raft.None, raft.StateFollower, 0
 	r.Before = nil

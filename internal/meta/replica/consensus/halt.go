@@ -4,6 +4,8 @@ import (
 	"math"
 
 	"go.etcd.io/raft/v3"
+
+	"vouch/internal/wire"
 )
 
 // The gate knows only what the voters' disks say, and most of them can go back together. Then only a witness
@@ -24,7 +26,7 @@ func (r *Replica) Halt(loss Loss) {
 		return
 	}
 	r.ledTicks = 0
-	r.miss(Position{loss.Term, loss.Index})
+	r.Witness(&wire.RaftWitnessed{Term: loss.Term, Index: loss.Index, Missed: true})
 	loss.Term = max(loss.Term, r.record.Term)
 	clear(r.reports)
 	r.loss, r.floor = &loss, Position{Term: math.MaxUint64}

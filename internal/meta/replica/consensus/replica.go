@@ -137,10 +137,10 @@ func (r *Replica) Tick(placement Placement, aside bool) {
 	case r.state == raft.StateLeader:
 		r.steer()
 		r.raft.Tick()
-		if r.passedMissed() {
+		if r.passedWitnessed() {
 			r.inquire()
 		}
-	case r.leader == raft.None || r.floor != Position{} || r.passedMissed():
+	case r.leader == raft.None || r.floor != Position{} || r.passedWitnessed():
 		r.considerReports()
 		r.inquire()
 	}
@@ -159,7 +159,7 @@ func (r *Replica) Receive(from string, m *wire.RaftMessage) {
 		if m.Report.Inquiry == r.inquiry {
 			r.Flush()
 			r.reports[from] = m.Report
-			r.miss(Position{m.Report.MissedTerm, m.Report.MissedIndex})
+			r.Witness(m.Report.Witnessed)
 			r.considerReports()
 		}
 	case r.raft == nil:
@@ -186,7 +186,7 @@ var peerMessages = []pb.MessageType{
 
 func (r *Replica) step(m *pb.Message) {
 	switch contradicted := r.contradictedBy(m); {
-	case contradicted && r.holdsMissed(m.GetTerm()): // That leader has yet to give way.
+	case contradicted && r.resists(m.GetTerm()):
 	case contradicted:
 		r.erase(nil)
 	case !r.belowFloor(m) && !r.countsOwnRemoval(m):
