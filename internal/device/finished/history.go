@@ -33,7 +33,7 @@ type history struct {
 	presumes bool
 	inScript bool // That writer did not open the file.
 	stumbled bool // A program that is now forgotten did.
-	missed   bool // A producer that is now forgotten was.
+	missed   bool // The end of one was.
 
 	heldReaders  ids
 	heldParents  ids  // Of those.

@@ -59,7 +59,8 @@ func (h *history) Misgiving(save Save) string {
 }
 
 func (h *history) isMissedProducer(p *program) bool {
-	return p.feeds && !p.directs && !p.mergesErrors && p.status.State != Running && (p.status.Missed && !h.presumes || p.status.MissedSteps)
+	isPresumed := h.presumes && p.status.Unwatched
+	return p.feeds && !p.directs && !p.mergesErrors && p.status.State != Running && (p.status.Missed && !isPresumed || p.status.MissedSteps)
 }
 
 // mayHaveUnwound reports a program that gave no sign of having closed the file on purpose.

@@ -10,6 +10,7 @@ import (
 )
 
 func init() {
+	ends["unwatched"] = Status{State: Unknown, Missed: true, Unwatched: true}
 	ends["missed"], ends["codeless"] = Status{State: Unknown, Missed: true}, Status{State: Exited, Missed: true, Provisional: true}
 	ends["beside1"], ends["beside18"] = Status{State: Exited, Code: 1, Overlapped: true}, Status{State: Exited, Code: 18, Overlapped: true}
 }
@@ -44,9 +45,23 @@ func TestWhatMarksASave(t *testing.T) {
 		"ab writes, ab ends 1, ac writes, ac ends 0, a ends 0":                      "",
 		"size 1, a writes, ab runs test, ab ends 1, ac writes, ac ends 0, a ends 0": "",
 	} {
-		w := play(t, story+", waited 2s")
-		assert.Equal(t, finished, w.use.Judge(w.save, w.now), story)
-		assert.Equal(t, want, w.use.Misgiving(w.save), story)
+		leavesWith(t, want, story)
+	}
+}
+
+func TestAnEndThatWasMissedMarksAFileThatShrank(t *testing.T) {
+	const presumes = "0 feeds, 0 drops unknown, "
+	for story, want := range map[string]string{
+		"size 1, " + presumes + "ap runs perl, ap feeds, ap drops missed, ab writes, ab ends 0, a writes, a ends 0":        producerMissed,
+		"size 1, " + presumes + "p feeds, a writes, p drops missed, a ends 0":                                              producerMissed,
+		"size 1, " + presumes + "p feeds, p drops unwatched, a writes, a ends 0":                                           "",
+		"size 1, p feeds, p drops unwatched, a writes, a ends 0":                                                           producerMissed,
+		"size 1, 0 feeds, 0 drops missed, ab writes, ab ends 0, 0 starts, 0 drops unknown, ac writes, ac ends 0, a ends 0": producerMissed,
+		"size 1, ab writes, ab closes, ab drops missed, ac writes, ac ends 0, a ends 0":                                    producerMissed,
+		"size 1, ab writes, ab closes, ab drops 0, ac writes, ac ends 0, a ends 0":                                         "",
+		"ab writes, ab closes, ab drops missed, ac writes, ac ends 0, a ends 0":                                            "",
+	} {
+		leavesWith(t, want, story)
 	}
 }
 
@@ -99,4 +114,11 @@ func TestWhatMarksASaveLate(t *testing.T) {
 		assert.Equal(t, want, marked, story)
 		assert.Zero(t, w.watching, story)
 	}
+}
+
+func leavesWith(t *testing.T, misgiving, story string) {
+	t.Helper()
+	w := play(t, story+", waited 2s")
+	assert.Equal(t, finished, w.use.Judge(w.save, w.now), story)
+	assert.Equal(t, misgiving, w.use.Misgiving(w.save), story)
 }

@@ -58,6 +58,8 @@ type Status struct {
 	Provisional bool
 	// Missed says that its exit code, or all of how it ended, has escaped the client so far.
 	Missed bool
+	// Unwatched says that no watch could be had of it. Presumed stands for such a producer, and for no other.
+	Unwatched bool
 
 	Parent  ID
 	Starter ID   // The ancestor that writes its input, if one was found. A shell may lie between.

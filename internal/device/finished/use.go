@@ -365,6 +365,7 @@ func (u *Use) watchWriter(id ID) {
 		if feeder == Presumed {
 			earlier := u.unseen.Status()
 			u.stumbled = u.stumbled || u.presumes && (earlier.Stumbled() || earlier.ExcusedStep)
+			u.missed = u.missed || u.inScript && (earlier.Missed || earlier.MissedSteps)
 			u.unseen.Close()
 			u.unseen, u.presumes, u.inScript = watch, true, id != u.opener().id
 			continue
@@ -414,7 +415,8 @@ func (u *Use) hearNews() {
 		if u.needs(id) {
 			u.learn(id, watch.Status())
 		} else if u.find(id) == nil {
-			u.stumbled = u.stumbled || watch.Status().Stumbled()
+			status := watch.Status()
+			u.stumbled, u.missed = u.stumbled || status.Stumbled(), u.missed || status.Missed && status.State == Unknown
 		}
 		if !u.needs(id) {
 			watch.Close()

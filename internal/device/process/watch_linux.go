@@ -112,10 +112,13 @@ func (w *watch) isReaped() bool {
 
 func (w *watch) status() finished.Status {
 	if w.pidfd < 0 {
-		return finished.Status{State: finished.Unknown, Missed: w.id != 0}
+		return finished.Status{State: finished.Unknown, Missed: w.id != 0, Unwatched: true}
 	}
 	known, status := w.identity, w.look()
 	if !w.isReaped() { // So the id was still its own.
+		if status.State != finished.Running && !status.Provisional {
+			w.announced = &finished.Status{State: status.State, Code: status.Code, Signal: status.Signal}
+		}
 		return w.named(status)
 	}
 	w.identity = known
