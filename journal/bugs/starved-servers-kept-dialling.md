@@ -22,7 +22,7 @@ One run each, on a shared machine at a load of 40 to 230. With two fifths of a c
 
 **Rejected.** One gauge of slowness for the whole process, from its recent handshakes. A single paused peer would then have slowed the finding of every other fault.
 
-**A regression,** found by a tester: when the one reachable server changed, saves took 4 s in 17 of 22 cuts, against 6 of 22 before. The peer was timed over its own dead detour. Only a direct path is asked now: `TestADeadDetourIsLeftAtOnceWhenACutMoves`.
+**A regression,** found by a tester: when the one reachable server changed, saves took 4 s in 17 of 22 cuts, against 6 of 22 before. The peer was timed over its own dead detour. Asking only a direct path passed a first test, whose cut connections came back, but the script still took up to 8 s: a rival that had lost was kept, with a handshake that never ended. A win now closes them: `TestADeadDetourIsLeftAtOnceWhenACutMoves`. Three cuts of nine still take 4 s, as on the sixth release. That is not traced.
 
 **Cost.** A metadata server that hung and was reset rejoins in 5 to 8 s, where it took 1. Its kernel had taken its peers' connections, whose handshakes now wait 10 s.
 

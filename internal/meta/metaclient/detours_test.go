@@ -2,6 +2,7 @@ package metaclient
 
 import (
 	"context"
+	"io"
 	"net"
 	"sync"
 	"sync/atomic"
@@ -17,7 +18,7 @@ import (
 	"vouch/internal/wire"
 )
 
-// cuttable is a connection on which nothing arrives while it is cut.
+// cuttable is a connection on which nothing arrives once it has met a cut.
 type cuttable struct {
 	net.Conn
 	isCut func() bool
@@ -25,8 +26,9 @@ type cuttable struct {
 
 func (c cuttable) Read(p []byte) (int, error) {
 	n, err := c.Conn.Read(p)
-	for err == nil && c.isCut() {
-		time.Sleep(10 * time.Millisecond)
+	if err == nil && c.isCut() {
+		_, _ = io.Copy(io.Discard, c.Conn)
+		return 0, io.EOF
 	}
 	return n, err
 }
@@ -62,7 +64,7 @@ func TestADeadDetourIsLeftAtOnceWhenACutMoves(t *testing.T) {
 		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 		defer cancel()
 
-		for _, reachable := range []*wire.Server{nil, cluster.Servers[1], cluster.Servers[2]} {
+		for _, reachable := range []*wire.Server{nil, cluster.Servers[1], cluster.Servers[2], cluster.Servers[0], cluster.Servers[2]} {
 			only.Store(reachable)
 			var callers sync.WaitGroup
 			for _, group := range cluster.Groups[1:] {

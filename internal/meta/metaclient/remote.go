@@ -29,7 +29,7 @@ const (
 	// A path is broken only once it has been silent for outrunBy times as long as another took to answer.
 	// Whatever slows them all, as starvation does, then costs no handshake.
 	outrunBy = 3
-	// rivalsKept is how long after a race its rivals stay connected, in case there is another.
+	// rivalsKept is how long after a race that nobody won its rivals stay connected, in case there is another.
 	rivalsKept  = 30 * time.Second
 	adriftAfter = 2 * time.Second
 )
@@ -100,8 +100,12 @@ func (r *remote) doubt() {
 		defer r.racing.Store(false)
 		current := r.path.Load()
 		if winner := r.race(current); winner != nil {
-			r.rivals[winner.via].unused.Stop()
-			delete(r.rivals, winner.via)
+			for _, kept := range r.rivals {
+				if kept.unused.Stop(); kept.path != winner {
+					kept.close() // It was outrun too, and its handshake may never end.
+				}
+			}
+			clear(r.rivals)
 			r.replace(current, winner)
 		}
 		clock.Sleep(r.client.life, racePause)
