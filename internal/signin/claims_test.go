@@ -46,4 +46,10 @@ func TestAnAddressMayBeVerifiedOutsideTheToken(t *testing.T) {
 		require.Equal(t, c.want, who.name, "%v: %v", c, err)
 		require.Equal(t, c.want == "", err != nil)
 	}
+
+	token := oidctest.SignIDToken(key, "k", oidc.RS256, `{"iss": "i", "aud": "vouch", "sub": "s", "exp": 9000000000, "preferred_username": "ana", "email": "a@b"}`)
+	failing := oidc.ProviderConfig{IssuerURL: "i", JWKSURL: server.URL + "/keys", UserInfoURL: server.URL + "/gone"}
+	who, err := provider{&wire.Provider{ClientId: "vouch"}, failing.NewProvider(t.Context())}.identify(t.Context(), new(oauth2.Token).WithExtra(map[string]any{"id_token": token}), "")
+	require.NoError(t, err, "a token that has the name does not need UserInfo")
+	require.Equal(t, []string{"ana", ""}, []string{who.name, who.address})
 }

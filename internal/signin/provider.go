@@ -87,15 +87,17 @@ func (p provider) identify(ctx context.Context, tokens *oauth2.Token, nonce stri
 		return person{}, errors.New("the token has another party among its audience, and was not made for this one")
 	}
 	// By the standard, an ID token need have neither the name nor whether its address is verified.
-	isPartial := claims[cmp.Or(p.UserClaim, DefaultClaim)] == nil || claims["email"] != nil && claims["email_verified"] == nil
+	lacksName := claims[cmp.Or(p.UserClaim, DefaultClaim)] == nil
+	isPartial := lacksName || claims["email"] != nil && claims["email_verified"] == nil
 	if isPartial && p.found.UserInfoEndpoint() != "" {
 		var more map[string]any
 		info, err := p.found.UserInfo(ctx, oauth2.StaticTokenSource(tokens))
-		if err != nil {
-			return person{}, err
-		} else if info.Subject != token.Subject {
+		if err == nil && info.Subject != token.Subject {
 			return person{}, errors.New("the provider described another subject than the token's")
-		} else if err := info.Claims(&more); err != nil {
+		} else if err == nil {
+			err = info.Claims(&more)
+		}
+		if err != nil && lacksName { // Otherwise the address only stays unverified.
 			return person{}, err
 		}
 		addClaims(claims, more)
