@@ -140,15 +140,17 @@ func TestAHungServerHoldsUpNothingAndCostsBoundedMemory(t *testing.T) {
 	release := sync.OnceFunc(stubs["block0"].in.Unlock)
 	defer release()
 	hung := client.peer(client.Layout().Servers[0])
-	block := numbered(1, wire.BlockSize)
+	block, measured := numbered(1, wire.BlockSize), false
 	for folder := range uint64(40) {
 		require.NoError(t, client.Put(t.Context(), folder, 1, block))
 		for _, l := range hung.large {
 			if conn := l.Connected(); conn != nil { // One that was given up holds nothing.
 				require.LessOrEqual(t, conn.Backlog(), rpc.MaxBacklog+wire.BlockSize+1024)
+				measured = true
 			}
 		}
 	}
+	require.True(t, measured)
 	eventually(t, hung.down)
 	inFlight := func() (calls int32) {
 		for _, l := range hung.large {

@@ -52,7 +52,7 @@ type crowd struct {
 	members []*member
 	owed    map[string]bool
 	written int
-	blind   []*member // Those who may have written over a file, or put another in its place.
+	blind   map[*member][]string // What each may have written over a file, or put in its place.
 	// With unfinished set, some files stay open for a while, and some writers die.
 	unfinished bool
 	writers    map[*member][]*openFile
@@ -84,6 +84,9 @@ func (c *crowd) act(m *member) {
 }
 
 func (c *crowd) change(m *member) {
+	if c.blind == nil {
+		c.blind = map[*member][]string{}
+	}
 	before := m.tree()
 	name, other, text := c.name(before), c.name(before), c.text(m)
 	var what string
@@ -105,7 +108,7 @@ func (c *crowd) change(m *member) {
 	case 4:
 		what = "replace"
 		if save(name+".tmp", overwrite); err == nil {
-			c.blind = append(c.blind, m) // That was a write, even if the rename fails.
+			c.blind[m] = append(c.blind[m], text) // That was a write, even if the rename fails.
 			err = m.tryRename(name+".tmp", name, files.Replace)
 		}
 	case 5, 6:
@@ -135,8 +138,16 @@ func (c *crowd) change(m *member) {
 	if *trace && err == nil {
 		c.t.Logf("%s %s %q %q %s", m.name, what, name, other, text)
 	}
-	if err == nil && !slices.Contains([]string{"append", "mkdir", "remove", "symlink", "chmod", "nothing"}, what) {
-		c.blind = append(c.blind, m)
+	switch {
+	case err != nil:
+	case what == "rename", what == "link":
+		c.blind[m] = append(c.blind[m], before[name])
+	case what == "exchange":
+		c.blind[m] = append(c.blind[m], before[name], before[other])
+	case what == "open":
+		c.blind[m] = append(c.blind[m], "")
+	case strings.HasPrefix(what, "write"), what == "append" && slices.Contains(c.blind[m], before[name]):
+		c.blind[m] = append(c.blind[m], text)
 	}
 	require.NoError(c.t, m.Audit())
 	after := m.tree()
@@ -230,10 +241,13 @@ func (c *crowd) requireConverged(s *servers) {
 	}
 }
 
-// tellsOfBlindSave reports whether a problem tells m, as its loser, of a colleague who has changed a file without reading it.
+// tellsOfBlindSave reports whether a problem tells m, as its loser, of a colleague who has changed that very file without reading it.
 func (c *crowd) tellsOfBlindSave(m *member, p report.Problem) bool {
-	return slices.ContainsFunc(c.blind, func(author *member) bool {
-		return author != m && strings.HasPrefix(p.Message, fmt.Sprintf("%s's save is doubted, because it replaced a save by %s that", author.name, m.name))
+	content := m.tree()[strings.TrimPrefix(p.Path, "shared/")]
+	isInIt := func(saved string) bool { return saved == content || saved != "" && strings.Contains(content, saved) }
+	return slices.ContainsFunc(c.members, func(author *member) bool {
+		return author != m && slices.ContainsFunc(c.blind[author], isInIt) &&
+			strings.HasPrefix(p.Message, fmt.Sprintf("%s's save is doubted, because it replaced a save by %s that", author.name, m.name))
 	})
 }
 
