@@ -34,6 +34,7 @@ type Job struct {
 // application is what a program remembers between jobs.
 type application struct {
 	rec    *record.Writer
+	id     uint64
 	opened time.Time
 	file   []byte // nil if there is none
 }
@@ -43,7 +44,7 @@ func (a *application) do(j Job) (record.Save, error) {
 	var file *os.File
 	if !j.Blind {
 		a.opened = time.Now()
-		read := record.Event{Start: a.opened, Read: &record.Read{Path: j.Path}}
+		read := record.Event{Start: a.opened, Read: &record.Read{Path: j.Path, Program: a.id}}
 		var err error
 		file, a.file, err = readFile(j.name(), j.flags(os.O_RDWR), 0)
 		read.Read.Shape = shapeOf(a.file)
@@ -62,7 +63,7 @@ func (a *application) do(j Job) (record.Save, error) {
 		j.Pattern = record.Overwrite
 	}
 	offset, data, result := j.edit(a.file)
-	j.Opened, j.Base, j.Result = a.opened, shapeOf(a.file), shapeOf(result)
+	j.Program, j.Opened, j.Base, j.Result = a.id, a.opened, shapeOf(a.file), shapeOf(result)
 	time.Sleep(j.Think)
 
 	e := record.Event{Start: time.Now(), Save: &j.Save}

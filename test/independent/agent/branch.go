@@ -27,7 +27,7 @@ func (a *agent) playBranch(ctx context.Context) error {
 	o := &office{agent: &branch}
 	defer o.close()
 	stage := o.stage(ctx)
-	stage.AdminDir, stage.Servers = branch.layout.Admin, map[string]story.Server{}
+	stage.Servers = map[string]story.Server{}
 	for _, node := range branch.layout.Servers {
 		p := o.keep(node)
 		stage.Servers[node.Name] = story.Server{

@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"os"
@@ -21,9 +22,12 @@ func (l *Layout) Found(program, dir string, servers, hosts []string) error {
 			Ready: fmt.Sprintf("http://%s:%d/ready", hosts[i], port+1),
 			Argv:  []string{program, "server", "--config", filepath.Join(cluster, name, "server.toml")},
 		}
+		if len(l.Zones) > 0 {
+			server.Zone = l.Zones[int(name[len(name)-1]-'1')%len(l.Zones)]
+		}
 		l.Servers = append(l.Servers, server)
 		fmt.Fprintf(&toml, "[[servers]]\nname = %q\nrole = %q\naddress = '%s:%d'\nzone = %q\nhttp = '0.0.0.0:%d'\ndata = %q\n",
-			name, server.Role, hosts[i], port, hosts[i], port+1, server.Dir)
+			name, server.Role, hosts[i], port, cmp.Or(server.Zone, hosts[i]), port+1, server.Dir)
 	}
 	return errors.Join(os.MkdirAll(dir, 0o755), os.WriteFile(planFile, []byte(toml.String()), 0o644),
 		system(program, "admin", "cluster", "init", planFile, cluster))

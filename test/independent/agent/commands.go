@@ -77,6 +77,19 @@ func (a *agent) log(ctx context.Context, name string) ([]record.Revision, error)
 	return c.Log, err
 }
 
+// doubts gives the reason for each marked revision of the folder.
+func (a *agent) doubts(ctx context.Context) (map[string]string, error) {
+	var log []struct{ Revision, Doubt string }
+	err := a.command(ctx, &record.Command{Name: "log"}, into(&log), "log", record.Folder, "--json")
+	doubts := map[string]string{}
+	for _, entry := range log {
+		if entry.Doubt != "" {
+			doubts[entry.Revision] = entry.Doubt
+		}
+	}
+	return doubts, err
+}
+
 func (a *agent) cat(ctx context.Context, where, revision string) error {
 	c := &record.Command{Name: "cat", Revision: revision}
 	return a.command(ctx, c, func(out []byte) error {

@@ -47,6 +47,12 @@ func (d *device) play(ctx context.Context, booted func()) error {
 		return err
 	}
 	booted()
+	// The administrator's device stays outside the site, so that the servers' own route is still checked.
+	if d.Long() && d.number() != administrator {
+		if err := d.joinSite(ctx); err != nil {
+			return err
+		}
+	}
 	sleep(ctx, time.Until(d.Start))
 
 	load, cancel := context.WithDeadline(ctx, d.Start.Add(d.Duration))
@@ -99,6 +105,13 @@ func (a *agent) enrol(ctx context.Context, device Node, folders ...string) error
 		_, err := vouch(ctx, program, "enrol", strings.TrimSpace(string(token)), "--state", device.State, "--mount", device.Mount)
 		return err
 	})
+}
+
+// joinSite has the device take large files from its neighbours, whose disks rot.
+func (d *device) joinSite(ctx context.Context) error {
+	_, addErr := d.admin(ctx, "site", "add", "studio", "--replace")
+	_, err := d.admin(ctx, "site", "assign", "studio", d.node.Name)
+	return errors.Join(addErr, err)
 }
 
 func (d *device) startDevice(ctx context.Context) error {

@@ -11,30 +11,35 @@ import (
 // editAtLeisure is an editor that reads a file once and saves it now and then,
 // while other devices change it and its own client crashes or loses its index or its disk.
 func (d *device) editAtLeisure(ctx, load context.Context, dice *rand.Rand) {
-	name, boot := editedName(dice.IntN(editedFiles)), d.boots.Load()
-	editor := d.launch()
-	defer editor.quit()
-	step := func(job Job) (done bool) {
+	name := editedName(dice.IntN(editedFiles))
+	step, quit := d.session(ctx, load, dice)
+	defer quit()
+	for going, saves := step(name, Job{}), 1+dice.IntN(4); going && saves > 0; saves-- {
+		sleep(load, upTo(dice, pick(dice, time.Second, time.Second, 6*time.Second)))
+		job := d.newJob(dice)
+		job.Blind, job.Pattern = true, pick(dice, record.Overwrite, record.Replace, record.MoveAway, record.Swap)
+		going = step(name, job)
+	}
+}
+
+// session starts a program, and returns how to give it jobs. None may follow one that was not done.
+func (d *device) session(ctx, load context.Context, dice *rand.Rand) (step func(name string, job Job) (done bool), quit func()) {
+	boot, p := d.boots.Load(), d.launch()
+	return func(name string, job Job) (done bool) {
 		job.Dir, job.Path = d.folder(), name
 		for ran := false; !ran && sleep(load, 10*time.Millisecond); {
 			d.using(name, func() {
 				if ran = true; d.boots.Load() != boot {
 					return
 				}
-				save, err := editor.do(job)
+				save, err := p.do(job)
 				if done = err == nil; !done {
 					d.release(ctx, dice, save)
 				}
 			})
 		}
 		return done
-	}
-	for going, saves := step(Job{}), 1+dice.IntN(4); going && saves > 0; saves-- {
-		sleep(load, upTo(dice, pick(dice, time.Second, time.Second, 6*time.Second)))
-		job := d.newJob(dice)
-		job.Blind, job.Pattern = true, pick(dice, record.Overwrite, record.Replace, record.MoveAway, record.Swap)
-		going = step(job)
-	}
+	}, p.quit
 }
 
 // workOnRot is for a device that is offline and was in sync. A program reads

@@ -41,12 +41,15 @@ func (d *device) finish(ctx context.Context) error {
 	}
 
 	e := record.Event{Start: time.Now(), Final: &record.Final{}}
-	var errs [5]error
+	var errs [6]error
 	e.Final.Mount, e.Final.Paths, errs[0] = shapesIn(d.folder())
 	e.Final.Plain, _, errs[1] = shapesIn(d.plainFolder())
 	e.Final.Status, errs[2] = d.status(ctx)
 	e.Final.Log, errs[3] = d.log(ctx, "")
 	e.Final.Stories, errs[4] = story.List(d.node.Mount)
+	if e.Final.Long = d.Long(); d.Long() {
+		e.Final.Doubts, errs[5] = d.doubts(ctx)
+	}
 	if err := errors.Join(errs[:]...); err != nil {
 		return err
 	}

@@ -21,7 +21,7 @@ type office struct {
 }
 
 // playOffice plays the stories over and over, at least once each, on devices
-// that nothing befalls but the servers' faults. A long run also plays those that need a cluster of their own.
+// that nothing befalls but the servers' faults. A long run also plays those of access, and those that need a cluster of their own.
 func (a *agent) playOffice(ctx context.Context) error {
 	o := &office{agent: a}
 	defer o.close()
@@ -31,20 +31,21 @@ func (a *agent) playOffice(ctx context.Context) error {
 		return err
 	}
 	sleep(ctx, time.Until(a.Start))
-	var branch sync.WaitGroup
-	var branchErr error
-	if a.Duration > time.Minute {
-		branch.Go(func() { branchErr = a.playBranch(ctx) })
+	var beside sync.WaitGroup
+	var branchErr, accessErr error
+	if a.Long() {
+		beside.Go(func() { branchErr = a.playBranch(ctx) })
+		beside.Go(func() { accessErr = a.playAccess(ctx) })
 	}
 	for n := 0; (n < len(story.All) || time.Since(a.Start) < a.Duration) && ctx.Err() == nil; n++ {
 		stage.Play(story.All[(n+int(a.Seed%64))%len(story.All)], fmt.Sprint("story", n), ann, bob)
 	}
-	branch.Wait()
+	beside.Wait()
 	stage.Play(story.Last, "last", ann, bob)
 	e := record.Event{Start: time.Now(), Final: &record.Final{}}
 	e.Final.Stories, err = story.List(bob.Mount)
 	a.rec.Finish(e, err)
-	return errors.Join(err, branchErr)
+	return errors.Join(err, branchErr, accessErr)
 }
 
 func cast(stage story.Stage) (ann, bob story.Device, err error) {
@@ -56,9 +57,11 @@ func cast(stage story.Stage) (ann, bob story.Device, err error) {
 func (o *office) stage(ctx context.Context) story.Stage {
 	program := o.node.Argv[0]
 	return story.Stage{
-		Record: o.rec,
-		Run:    func(args ...string) ([]byte, error) { return vouch(ctx, program, args...) },
-		Admin:  func(args ...string) (string, error) { return o.admin(ctx, args...) },
+		Record:   o.rec,
+		AdminDir: o.layout.Admin,
+		Folder:   story.Folders[0],
+		Run:      func(args ...string) ([]byte, error) { return vouch(ctx, program, args...) },
+		Admin:    func(args ...string) (string, error) { return o.admin(ctx, args...) },
 		Enrol: func(name string, folders ...string) (story.Device, error) {
 			node := NewDevice(program, name, o.layout.Data, o.node.Mount)
 			p := o.keep(node)

@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"errors"
 	"io"
+	"math/rand/v2"
 	"os"
 	"os/exec"
 	"runtime"
@@ -29,7 +30,7 @@ func Program(recordFile, node string) error {
 	if err != nil {
 		return err
 	}
-	app, jobs, outcomes := application{rec: rec}, json.NewDecoder(os.Stdin), json.NewEncoder(os.Stdout)
+	app, jobs, outcomes := application{rec: rec, id: rand.Uint64()}, json.NewDecoder(os.Stdin), json.NewEncoder(os.Stdout)
 	for {
 		var job Job
 		if err := jobs.Decode(&job); errors.Is(err, io.EOF) {

@@ -19,10 +19,11 @@ import (
 // Layout is the plan of a run. Each node has a machine to itself.
 type Layout struct {
 	Admin            string
-	Data             string // on each machine, the disk that can fill up and lose power
-	Servers, Devices []Node // the first device only reads, and the second meets no fault
-	Spare            Node   // adds servers and retires them
-	Office           Node   // plays the stories
+	Data             string   // on each machine, the disk that can fill up and lose power
+	Servers, Devices []Node   // the first device only reads, and the second meets no fault
+	Spare            Node     // adds servers and retires them
+	Office           Node     // plays the stories
+	Zones            []string // the servers of each role are dealt into these, if there are any
 	// Lab machines are namespaces, whose agents cut their own network and power.
 	Lab bool
 }
@@ -35,6 +36,7 @@ type Node struct {
 	Name, Host       string
 	Argv             []string
 	Role, Dir, Ready string
+	Zone             string // empty for a server that is a zone of its own
 	State, Mount     string
 }
 
@@ -55,6 +57,9 @@ type Run struct {
 	// Often makes rare combinations common: these faults are preferred, and every device fails in every slot.
 	Often []record.FaultKind
 }
+
+// Long reports whether the run also plays what CI has no time for.
+func (r Run) Long() bool { return r.Duration > time.Minute }
 
 // Drawn lists the faults that can be wanted often.
 var Drawn = []record.FaultKind{
@@ -148,7 +153,7 @@ func (a *agent) newProcess(node Node) *process {
 func (a *agent) recordFile() string { return filepath.Join(a.Records, a.node.Name+".jsonl") }
 
 func (a *agent) fault(kind record.FaultKind) *record.Fault {
-	return &record.Fault{Kind: kind, Server: a.node.Role != ""}
+	return &record.Fault{Kind: kind, Server: a.node.Role != "", Zone: a.node.Zone}
 }
 
 // during records a fault around inject, which returns once the node serves again.

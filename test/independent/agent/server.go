@@ -25,6 +25,8 @@ const (
 	overload   = 7  // for two slots, every gateway is throttled while the devices save in a burst
 	lastOne    = 9  // all but one of the block servers, or of the metadata servers, are paused
 	blackout   = 10 // in a lab, every server loses power
+	lostZone   = 12 // after zoneSlots, every server of one zone fails
+	zoneSlots  = 3  // long enough for the cluster to be whole, and for fsck to say so
 )
 
 func (a *agent) playServer(ctx context.Context, booted func()) error {
@@ -42,7 +44,9 @@ func (a *agent) playServer(ctx context.Context, booted func()) error {
 			return a.leaveOne(ctx, dice)
 		case n == blackout && a.layout.Lab:
 			return a.during(a.fault(record.PowerCut), func() error { return a.failServer(ctx, dice, record.PowerCut, 0) })
-		case !s.mine || n == sparesSlot:
+		case n == lostZone && a.node.Zone != "":
+			return a.loseZone(ctx, s)
+		case !s.mine || n == sparesSlot || a.node.Zone != "" && n > lostZone && n < lostZone+zoneSlots:
 			return nil
 		}
 		kinds := []record.FaultKind{record.Kill, record.Pause, record.Throttle}

@@ -50,8 +50,15 @@ func (d *device) startUsers(ctx, load context.Context, users *sync.WaitGroup) {
 		name := d.anyName(dice)
 		d.using(name, func() { d.lookFor(name) })
 	})
+	if d.Long() {
+		every(d.Pace/8, d.follow)
+	}
 	if d.number() == listener {
 		return
+	}
+	if d.Long() {
+		every(2*d.Pace, func(dice *rand.Rand) { d.render(ctx, load, dice) })
+		every(2*d.Pace, func(dice *rand.Rand) { d.keepJournal(ctx, load, dice) })
 	}
 	for range applications {
 		every(d.Pace, func(dice *rand.Rand) { d.save(ctx, dice) })

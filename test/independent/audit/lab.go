@@ -20,7 +20,7 @@ import (
 // lab plays a run on machines that are namespaces, joined by a bridge, and
 // checks the records that they leave in dir/records. It is itself isolated, so
 // no address, route or mount outlives it or touches the real machine.
-func lab(ctx context.Context, program, dir string, flags []string) error {
+func lab(ctx context.Context, program, dir string, zones, flags []string) error {
 	if err := shedMounts(program, dir); err != nil {
 		return err
 	}
@@ -30,7 +30,7 @@ func lab(ctx context.Context, program, dir string, flags []string) error {
 	for i := range hosts {
 		hosts[i] = fmt.Sprint("192.0.2.", i+1)
 	}
-	if err := errors.Join(plan(program, dir, agent.Layout{Data: filepath.Join(dir, "data"), Lab: true}, hosts),
+	if err := errors.Join(plan(program, dir, agent.Layout{Data: filepath.Join(dir, "data"), Zones: zones, Lab: true}, hosts),
 		os.Mkdir(run.Records, 0o755), ip(os.Getpid(), "link add name switch up type bridge")); err != nil {
 		return err
 	}

@@ -61,13 +61,17 @@ func dispatch(ctx context.Context, args []string) error {
 		}
 		run.Often = append(run.Often, record.FaultKind(kind))
 	}
+	layout := agent.Layout{Data: *data}
+	if run.Long() {
+		layout.Zones = []string{"z1", "z2", "z3"}
+	}
 	switch args[0] {
 	case "local":
 		return isolated(ctx, append([]string{"lab"}, args[1:]...)...).Run()
 	case "lab":
-		return lab(ctx, *program, *dir, args[1:])
+		return lab(ctx, *program, *dir, layout.Zones, args[1:])
 	case "plan":
-		return plan(*program, *dir, agent.Layout{Data: *data}, flags.Args())
+		return plan(*program, *dir, layout, flags.Args())
 	case "node":
 		run.Start = time.Unix(*start, 0)
 		return run.Play(ctx, flags.Arg(0))

@@ -41,6 +41,9 @@ const (
 	Survives     Rule = "6 unacknowledged saves survive"
 	SetAside     Rule = "6 drafts and quarantined items are kept"
 	NotNeedless  Rule = "6 no healthy revision is quarantined"
+	Committed    Rule = "7 a device's saves are committed in order"
+	CauseFirst   Rule = "7 what was saved before a save shows with it"
+	Unmarked     Rule = "- healthy saves carry no mark"
 	Available    Rule = "- an undisturbed mount gives no errors"
 	Answers      Rule = "- log and cat answer while one server is out"
 	Responsive   Rule = "- status and pause answer, offline too"
@@ -83,6 +86,10 @@ func Check(events []record.Event, skew time.Duration) Report {
 	c.checkReplication()
 	c.checkQuarantine()
 	c.checkReads()
+	if c.long() {
+		c.checkCommitOrder()
+		c.checkMarks()
+	}
 	return c.Report
 }
 

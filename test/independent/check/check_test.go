@@ -39,6 +39,8 @@ type story struct {
 	bytes      map[string]content.Shape // by revision
 	files      map[string]content.Shape // on both devices at the end
 	quarantine []record.Item            // on dev2 at the end
+	doubts     map[string]string
+	long       bool
 }
 
 func (s *story) add(node string, seconds float64, e record.Event) *record.Event {
@@ -220,7 +222,7 @@ func honest() *story {
 func (s *story) broken() []Rule {
 	for _, node := range []string{"dev1", "dev2"} {
 		s.wait(node, 90)
-		s.add(node, 100, record.Event{Final: &record.Final{Log: s.log, Mount: s.files, Plain: s.files, Status: record.Status{Connected: true}}})
+		s.add(node, 100, record.Event{Final: &record.Final{Long: s.long, Doubts: s.doubts, Log: s.log, Mount: s.files, Plain: s.files, Status: record.Status{Connected: true}}})
 	}
 	s.command("dev2", 95, record.Command{Name: "quarantine", Quarantine: s.quarantine})
 	for id, shape := range s.bytes {

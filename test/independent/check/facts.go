@@ -1,6 +1,7 @@
 package check
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -53,6 +54,9 @@ func (e *event) succeeded() bool { return e.Err == "" && e.End.Before(never) }
 
 func (e *event) overlaps(from, to time.Time) bool { return !e.Start.After(to) && !e.End.Before(from) }
 
+// zone is that of a fault's server.
+func (e *event) zone() string { return cmp.Or(e.Fault.Zone, e.Node) }
+
 // facts is the record, sorted by kind. Each list is in order of starting time.
 type facts struct {
 	saves, reads, faults, finals []*event
@@ -89,6 +93,7 @@ func (c *checker) gather(events []record.Event) {
 			c.office = e
 		case e.Final != nil:
 			c.finals = append(c.finals, e)
+			c.Happened["MiB from neighbours"] += e.Final.Status.Received.Site >> 20
 		case e.Command != nil:
 			c.commands[e.Command.Name] = append(c.commands[e.Command.Name], e)
 			if e.succeeded() {
@@ -129,12 +134,18 @@ func (c *checker) addSave(e *event) {
 func (c *checker) addFault(e *event) {
 	c.faults = append(c.faults, e)
 	c.faultsOf[e.Node] = append(c.faultsOf[e.Node], e)
-	if e.Fault.Server || e.Fault.Kind == record.Join || e.Fault.Kind == record.Retire {
+	switch {
+	case e.Fault.Detail == record.WholeZone:
+		c.Happened["zone "+e.Fault.Zone+" "+string(e.Fault.Kind)]++
+	case e.Fault.Server || e.Fault.Kind == record.Join || e.Fault.Kind == record.Retire:
 		c.Happened["server "+string(e.Fault.Kind)]++
-	} else {
+	default:
 		c.Happened["device "+string(e.Fault.Kind)]++
 	}
 }
+
+// long reports whether the run was a long one, to which more rules apply.
+func (f *facts) long() bool { return f.finals[0].Final.Long }
 
 // struck reports whether one of kinds was in force on node at some time between from and to.
 func (f *facts) struck(node string, kinds []record.FaultKind, from, to time.Time) bool {
@@ -150,7 +161,7 @@ func (f *facts) rotted(node, name string, from, to time.Time) bool {
 	})
 }
 
-// withinAssumptions reports whether at most one server was out at a time
+// withinAssumptions reports whether at most one server, or one zone, was out at a time
 // between from and to, and every server's machine kept up.
 func (f *facts) withinAssumptions(from, to time.Time) bool {
 	var out []*event
@@ -158,7 +169,7 @@ func (f *facts) withinAssumptions(from, to time.Time) bool {
 		if !e.Fault.Server || !e.overlaps(from, to) {
 			continue
 		}
-		if e.Fault.Kind == record.Starved || slices.ContainsFunc(out, func(o *event) bool { return o.Node != e.Node && o.overlaps(e.Start, e.End) }) {
+		if e.Fault.Kind == record.Starved || slices.ContainsFunc(out, func(o *event) bool { return o.zone() != e.zone() && o.overlaps(e.Start, e.End) }) {
 			return false
 		}
 		out = append(out, e)

@@ -30,14 +30,15 @@ type state struct {
 type history struct {
 	log       []*revision
 	byID      map[string]*revision
-	timeline  map[string][]state     // by name, each starting with its absence
-	published map[content.Shape]bool // under a name that is not scratch
+	timeline  map[string][]state          // by name, each starting with its absence
+	published map[content.Shape]bool      // under a name that is not scratch
+	origin    map[content.Shape]*revision // the first with those bytes
 	// acknowledged is a time by which each revision surely was.
 	acknowledged map[*revision]time.Time
 }
 
 func (c *checker) buildHistory() {
-	c.history = history{byID: map[string]*revision{}, timeline: map[string][]state{}, published: map[content.Shape]bool{}}
+	c.history = history{byID: map[string]*revision{}, timeline: map[string][]state{}, published: map[content.Shape]bool{}, origin: map[content.Shape]*revision{}}
 	for _, entry := range c.finals[0].Final.Log {
 		r := &revision{Revision: entry, name: path.Base(entry.Path), parent: c.byID[entry.Parent]}
 		if r.isTwin() {
@@ -55,6 +56,9 @@ func (c *checker) buildHistory() {
 	for _, r := range c.log {
 		if record.IsDirectory(r.name) {
 			continue
+		}
+		if r.shape != content.Absent && c.origin[r.shape] == nil {
+			c.origin[r.shape] = r
 		}
 		if r.shape != content.Absent && (!scratch(r.name) || r.followed() || c.lostBehindBackup(r)) {
 			c.published[r.shape] = true

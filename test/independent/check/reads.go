@@ -22,12 +22,13 @@ func (c *checker) checkReads() {
 		read     *event
 		position int
 	}
-	last, drafts := map[place][]sighting{}, c.drafts()
+	last, drafts, effects := map[place][]sighting{}, c.drafts(), effects{}
 	for _, e := range c.reads {
 		if !c.checkBytes(e) {
 			continue
 		}
 		c.checkOwnSave(e)
+		effects.note(e, c.author[e.Read.Shape])
 		states := c.states(e.Read.Path)
 		// found is the first position from floor on that explains the read.
 		found := func(floor int) int {
@@ -60,6 +61,9 @@ func (c *checker) checkReads() {
 		if from := e.Start.Add(-promised); c.undisturbed(e, from) {
 			floor := c.newest(states, from)
 			c.demand(TenSeconds, found(floor) >= 0, "%v is older than %v", e, states[floor].revision)
+		}
+		if floor, effect := c.lastCause(e, states, wait, effects); effect != nil && c.long() {
+			c.demand(CauseFirst, found(floor) >= 0, "%v follows %v, but is older than %v", e, effect, states[floor].revision)
 		}
 	}
 	for _, e := range c.saves {
@@ -154,6 +158,7 @@ func (c *checker) checkBytes(e *event) bool {
 	read := e.Read
 	c.checkError(e, read.Path)
 	if e.Err != "" {
+		c.demand(RightBytes, !read.Shape.Damaged(), "%v", e)
 		return false
 	}
 	if read.Shape == content.Absent {

@@ -128,3 +128,16 @@ func (s Shape) Cells(id uint64) (cells int) {
 	}
 	return cells
 }
+
+// Size is the file's length in bytes.
+func (s Shape) Size() (size int) {
+	for run := range strings.FieldsSeq(string(s)) {
+		unit := 1
+		if _, cells, ok := strings.Cut(run, "*"); ok {
+			run, unit = cells, CellSize
+		}
+		n, _ := strconv.Atoi(run)
+		size += n * unit
+	}
+	return size
+}

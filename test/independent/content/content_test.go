@@ -11,6 +11,7 @@ func TestEveryFlippedBitAndMovedCellShows(t *testing.T) {
 	Fill(data, 4, 0)
 	Fill(data[CellSize:2*CellSize], 7, CellSize)
 	require.Equal(t, Shape("0000000000000004*1 0000000000000007*1 0000000000000004*1 +5"), Describe(data))
+	require.Equal(t, len(data), Describe(data).Size())
 	for bit := range 8 * len(data) {
 		data[bit/8] ^= 1 << (bit % 8)
 		require.True(t, Describe(data).Damaged(), "bit %d", bit)

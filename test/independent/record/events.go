@@ -56,6 +56,7 @@ func (p Pattern) InPlace() bool {
 // Save is one change, by a process that first read the file.
 type Save struct {
 	ID      uint64
+	Program uint64 // the same for all that one process saves
 	Path    string // within the folder
 	Pattern Pattern
 	Fsync   bool
@@ -67,9 +68,10 @@ type Save struct {
 
 // Read is a whole file, read through one handle.
 type Read struct {
-	Path  string
-	Shape content.Shape
-	Draft bool `json:",omitempty"` // an unfinished save may be held here
+	Path    string
+	Shape   content.Shape
+	Draft   bool   `json:",omitempty"` // an unfinished save may be held here
+	Program uint64 `json:",omitempty"` // if it reads in order to save
 }
 
 // FaultKind is what was done to a node, or befell it.
@@ -104,16 +106,18 @@ const (
 	Died      FaultKind = "died"      // the node exited by itself
 )
 
-// Details of a device's faults.
+// Details of faults.
 const (
 	IndexAndDrafts = "index drafts" // an OldIndex that brings its drafts with it
 	BackedUp       = "backed up"    // a Kill after which the state is copied, for old disks and indexes
+	WholeZone      = "whole zone"   // it befalls every server there
 )
 
 // Fault lasts until its node serves again.
 type Fault struct {
 	Kind   FaultKind
 	Server bool   `json:",omitempty"`
+	Zone   string `json:",omitempty"` // a server's, if the cluster has zones
 	Path   string `json:",omitempty"` // for Rot, Stray and Unlink on a device
 	Detail string `json:",omitempty"`
 }
@@ -133,6 +137,8 @@ const (
 	Databases   Topic = "SQLite's journals hold their database"
 	Unaided     Topic = "changes arrive with no wait, in a burst too"
 	Revocation  Topic = "a revoked device is cut off in 5 s"
+	Sites       Topic = "neighbours give only to members"
+	People      Topic = "access ends in 5 s"
 	Disasters   Topic = "lost metadata disks are recovered from"
 	LargeFiles  Topic = "a large file outlasts crashes and rot"
 )
@@ -167,7 +173,9 @@ type Revision struct {
 type Status struct {
 	Connected           bool
 	Pending, Held, Open int
-	Problems            []Problem `json:",omitempty"`
+	Site                string                      `json:",omitempty"`
+	Received            struct{ Servers, Site int } // bytes of content
+	Problems            []Problem                   `json:",omitempty"`
 }
 
 // Problem is a file that vouch status draws attention to.
@@ -189,7 +197,9 @@ type Fsck struct {
 
 // Final is a device's state once all load and faults have ended.
 type Final struct {
+	Long         bool // the run was a long one
 	Log          []Revision
+	Doubts       map[string]string        // the reason for each marked revision
 	Mount, Plain map[string]content.Shape // by last name: through the mount, and under STATE/files
 	Paths        []string                 // everything in the mount
 	Status       Status

@@ -26,9 +26,7 @@ func (u user) spoil(name, text string, at int) string {
 }
 
 func (u user) reports(name string) bool {
-	var status record.Status
-	u.list(&status, "status")
-	return slices.ContainsFunc(status.Problems, func(p record.Problem) bool { return p.Path == filepath.Join(u.dir, name) })
+	return slices.ContainsFunc(u.status().Problems, func(p record.Problem) bool { return p.Path == filepath.Join(u.dir, name) })
 }
 
 // damage follows Touch, Rot and Lost in "The verdicts" of docs/integrity.md, and "Scrubbing".

@@ -43,6 +43,9 @@ var All = []Story{
 // Apart lists the stories that harm servers themselves, and so need a cluster of their own.
 var Apart = []Story{{record.LargeFiles, largeFile}, {record.Disasters, disasters}}
 
+// Access lists the stories in which someone loses a folder.
+var Access = []Story{{record.Sites, neighbours}, {record.People, people}}
+
 // Last writes End, once all else has arrived.
 var Last = Story{record.History, func(t *telling, ann, bob user) {
 	t.sync(bob, ann)
@@ -68,12 +71,13 @@ type Server struct {
 // Stage is what stories need of a cluster.
 type Stage struct {
 	Record *record.Writer
+	Folder string                               // where each story gets its directory
 	Run    func(args ...string) ([]byte, error) // vouch, once
 	Admin  func(args ...string) (string, error) // vouch admin, until it succeeds
 	Enrol  func(name string, folders ...string) (Device, error)
-	// The rest is for the stories that are played apart.
+
 	AdminDir string
-	Servers  map[string]Server
+	Servers  map[string]Server // for the stories that are played apart
 }
 
 // telling is one playing of a story.
@@ -90,7 +94,7 @@ type failure struct{ error }
 // Play records a story's claims, and as a last one whether every step could be taken.
 func (s Stage) Play(story Story, name string, ann, bob Device) {
 	t := &telling{Stage: s, name: name, topic: story.Topic, since: time.Now()}
-	dir := filepath.Join(Folders[0], name)
+	dir := filepath.Join(s.Folder, name)
 	defer func() {
 		var err error
 		switch stopped := recover().(type) {
@@ -193,11 +197,19 @@ func (u user) log(name string) (log []record.Revision) {
 	return log
 }
 
+func (u user) status() (status record.Status) {
+	u.list(&status, "status")
+	return status
+}
+
 // write saves text under name. It reads first, because this one process stands
 // for many programs, and none of them is a stale editor.
 func (u user) write(name, text string) {
 	must(os.MkdirAll(filepath.Dir(u.at(name)), 0o755))
 	_, _ = os.ReadFile(u.at(name))
+	// Another story's fork would keep the file open until its exec, and so join this save to the next.
+	syscall.ForkLock.RLock()
+	defer syscall.ForkLock.RUnlock()
 	must(os.WriteFile(u.at(name), []byte(text), 0o644))
 }
 
