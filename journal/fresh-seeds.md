@@ -24,6 +24,39 @@ Each is `audit local -for 90s -pace 300ms`. The load is the machine's average of
 | 9118 to 9121 | `fbfeb718` with the change of `14e7ed51` | 300 to 440 | All passed, the last with `-for 40s -pace 600ms` |
 | 9201 to 9206 | `05725ba6` | 140 to 200 | 3 passed. In 9202, 9203 and 9206, [files that gave way stayed away](bugs/files-that-gave-way-stayed-away.md) |
 | Those three, and 9207 to 9209 | `b37c401b` | 150 to 350 | 4 passed. 9202 and 9206 failed in the same way, and passed at `bec7fc2a` |
+| 9301 | `66dc443c` | 70 to 115 | Passed, before long runs had causes, appends, zones, sites, people, links and marks |
+| 9302 to 9308 | `66dc443c` | 50 to 295 | 4 passed. 9302: [a silent overwrite after an old disk](bugs/an-open-missed-its-own-devices-save.md). 9303: [healthy saves were marked](bugs/a-discarded-file-marked-a-later-save.md). 9307: a shorter save was marked just after a held file was read and discarded. The product means that, so the new rule no longer calls such a save healthy |
+| 9309, `-often empty-disk,old-disk,power-cut` | `c119e06b` with the change of `c5fca354` | 100 to 115 | Passed |
+| 9310 to 9313 | `83b883b1` | 60 to 140 | 3 passed. 9312: [a folder was absent offline](bugs/a-folder-is-absent-after-a-lost-state.md) |
+| 9314 to 9316 | `f13e7734` | 90 to 330 | All passed |
+| 9401 to 9493 | `7583d978` | 80 to 175 | 77 passed, at most 18 in a row. [16 did not](bugs/found-by-ninety-three-seeds.md). 9494 to 9496 were stopped unfinished |
+
+No failure from 9301 to 9493 was lateness. 9302 lost no zone, and 9305 killed one that it should have emptied: `fsck` took longer than one slot. From 9307 a zone has three.
+For the same reason, a single block server's disk is seldom harmed late in a run on a busy machine.
+
+### While those were being fixed
+
+The 16 seeds were played again among fresh ones, two to four at a time, at loads of 120 to 1,800. [Each failure is described](bugs/found-by-ninety-three-seeds.md). Brackets give `-often`.
+
+| Commits | Passed | Failed |
+|---|---|---|
+| `564c5313` | 9419, 9426, 9432, 9435, 9444, 9449, 9453, 9458, 9466, 9473, 9480, 9600, 9602 | 9431 and 9464: the check's own faults. 9601: a late `wait` |
+| `c897dbe0` to `70cd0581` | 9603, 9604 | 9426, 9472 and 9475: an absent folder. 9472: a save under its temporary name. 9475 and 9486: the check's rule for links |
+| `b39d8a7c` | 9431, 9432, 9453, 9458, 9605, 9606 | 9464: a second copy. 9607: missing saves, `EIO` and a copy. 9608: an absent folder. 9609: `EIO` |
+| `4f3de0b6` to `831df3db` | 9419, 9473, 9480, 9610 to 9612; 9472 and 9475 (lost-part) | 9435: `EIO`. 9426 (lost-part): absent names, once judged without an allowance |
+| `18bf7958` | 9444, 9613, 9701 (lost-part, power-cut), 9702 (lost-part), 9703 (lost-part, empty-disk), and CI's run twice | |
+| `4e044352` to `ceabb621` | 9449, 9466, 9614, 9615, 9464 and 9704 (old-disk, power-cut), 9705 (old-disk, kill), 9706 (power-cut, full-disk) | |
+| `4994f90f` to `8748a8e5` | 9432, 9453, 9615 to 9617, 9707 (lost-part, full-disk), 9708 (rot, old-index), 9709 (kill, cut-off) | 9458 was ended by a stray signal from outside |
+| `f56c6507` to `89a6d54d` | | 9607: a stuck `wait`. 9609: `EIO`. 9710 (lost-part): an absent name |
+
+### After the fixes
+
+The goal was 50 in a row, and was missed. These ran six at a time. One more fix, `7050a12b`, came after them.
+
+| Seeds | Commit | Load | Result |
+|---|---|---|---|
+| 9801 to 9850 | `19b7beb3` | 120 to 990, mostly about 425 | 39 passed, at most 12 in a row. [9801, 9802, 9806, 9815, 9817, 9830 to 9833, 9844 and 9845 did not](bugs/found-by-ninety-three-seeds.md#open) |
+| 9426, 9710, 9851 and 9852, `-often lost-part` | `a9f19cbd`, which has that fix | | All passed, four at a time |
 
 ## The campaign
 
