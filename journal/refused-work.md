@@ -11,7 +11,7 @@ It has a share host, a web app, links, appends as segments, streaming inside off
 - The independent check [failed 11 of 50 seeds](bugs/found-by-ninety-three-seeds.md), with two exceptions that it had just gained.
 - [A day with 120,000 full devices](the-day.md) lost and poisoned nothing, but broke promise 4, with a p99 of 40 s.
 - Shares omit links that lead outside. A restore lacks a browser's uploads.
-- It gives shard format 7 and control format 5 other meanings than main does, and its `v6` specimen is not the sixth release's.
+- It adds rules to shard format 6 and control format 4, which have since been released without them. Its `v6` specimen is not the sixth release's.
 
 ## Bringing a feature back
 
