@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"vouch/internal/cluster"
@@ -27,9 +28,10 @@ func StartFrom(t testing.TB, older string, devices int) (b *Bed, upgrade func())
 	founder, err := demo.Start(demo.Process{Argv: []string{installed, "demo", "--dir", dir}, Log: installed + ".log"})
 	require.NoError(t, err)
 	t.Cleanup(founder.Stop)
-	require.Eventually(t, func() bool {
+	require.EventuallyWithT(t, func(c *assert.CollectT) {
 		_, err := demo.ReadLayout(dir)
-		return err == nil
+		log, _ := os.ReadFile(founder.Log)
+		require.NoError(c, err, "%s", log)
 	}, Patience, 20*time.Millisecond)
 	founder.Stop()
 	return start(t, installed, dir, devices), func() {

@@ -2,6 +2,7 @@ package check
 
 import (
 	"slices"
+	"time"
 
 	"vouch/internal/sim/workload"
 )
@@ -49,6 +50,9 @@ func (q *inquiry) explains(cause *entry, probe Probe) bool {
 	})
 }
 
+// ownChangeLasts bounds how long a connected device may take to read its own change in the log.
+const ownChangeLasts = 3 * time.Second
+
 // wasChanging reports whether the device had a change of its own to the file, or at its name, which it shows instead until it has read it in the log.
 func (q *inquiry) wasChanging(probe Probe, cause *entry) bool {
 	stems := []string{workload.Stem(cause.Name)}
@@ -59,7 +63,7 @@ func (q *inquiry) wasChanging(probe Probe, cause *entry) bool {
 		if save.Device != probe.Device || save.Started > probe.At || !slices.Contains(stems, workload.Stem(save.Name)) && !slices.Contains(stems, workload.Stem(save.From)) {
 			continue
 		}
-		if q.landed[i] < 0 || q.entries[q.landed[i]].Seq > probe.Learned {
+		if q.landed[i] < 0 || q.entries[q.landed[i]].Seq > probe.Learned && probe.At.Sub(q.entries[q.landed[i]].committed) < ownChangeLasts+2*q.ClockError {
 			return true
 		}
 	}

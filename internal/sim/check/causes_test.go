@@ -40,6 +40,7 @@ func TestADeviceThatShowsAMarkerMustShowWhatCameBeforeIt(t *testing.T) {
 		"no file":                {Probe{Absent: true}, 0, 1},
 		"its own save":           {Probe{Size: 9, Learned: 4}, 9_000, 0},
 		"its own save, long ago": {Probe{Size: 1, Learned: 5}, 400, 1},
+		"its own, long unread":   {Probe{Size: 1, Learned: 4}, 400, 1},
 		"its own, just logged":   {Probe{Size: 9, Learned: 5}, 9_000, 1},
 	} {
 		h := &History{}
