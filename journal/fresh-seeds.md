@@ -25,9 +25,9 @@ Each is `audit local -for 90s -pace 300ms`. The load is the machine's average of
 | 9201 to 9206 | `05725ba6` | 140 to 200 | 3 passed. In 9202, 9203 and 9206, [files that gave way stayed away](bugs/files-that-gave-way-stayed-away.md) |
 | Those three, and 9207 to 9209 | `b37c401b` | 150 to 350 | 4 passed. 9202 and 9206 failed in the same way, and passed at `bec7fc2a` |
 | 9301 | `66dc443c` | 70 to 115 | Passed, before long runs had causes, appends, zones, sites, people, links and marks |
-| 9302 to 9308 | `66dc443c` | 50 to 295 | 4 passed. 9302: [a silent overwrite after an old disk](bugs/an-open-missed-its-own-devices-save.md). 9303: [healthy saves were marked](bugs/a-discarded-file-marked-a-later-save.md). 9307: a shorter save was marked just after a held file was read and discarded. The product means that, so the new rule no longer calls such a save healthy |
+| 9302 to 9308 | `66dc443c` | 50 to 295 | 4 passed. 9302: a silent overwrite after an old disk. 9303: healthy saves were marked. 9307: a shorter save was marked just after a held file was read and discarded. The product means that, so the new rule no longer calls such a save healthy |
 | 9309, `-often empty-disk,old-disk,power-cut` | `c119e06b` with the change of `c5fca354` | 100 to 115 | Passed |
-| 9310 to 9313 | `83b883b1` | 60 to 140 | 3 passed. 9312: [a folder was absent offline](bugs/a-folder-is-absent-after-a-lost-state.md) |
+| 9310 to 9313 | `83b883b1` | 60 to 140 | 3 passed. 9312: a folder was absent offline |
 | 9314 to 9316 | `f13e7734` | 90 to 330 | All passed |
 | 9401 to 9493 | `7583d978` | 80 to 175 | 77 passed, at most 18 in a row. [16 did not](bugs/found-by-ninety-three-seeds.md). 9494 to 9496 were stopped unfinished |
 

@@ -62,7 +62,7 @@ Three full devices at 300 saves a second, behind gateways that took in 20 Mbit/s
 
 | Queued here | The colleague's | Now |
 |---|---|---|
-| A second save, once the first was committed | A save | [A bug](bugs/a-second-queued-save-hid-the-winner.md) |
+| A second save, once the first was committed | A save | A bug |
 | A save that the brake, a quota or a freeze refuses | A save | It gives way too. 1,500 random discards after that lost nothing |
 | A touch | A deletion | The deletion shows, since the touch will be dropped |
 | A move or a touch | A save | It did show, but full devices never told the checker |

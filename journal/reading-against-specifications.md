@@ -8,7 +8,7 @@ The specifications were compared from memory, but for Okta's tokens and HEIF's `
 |---|---|
 | OpenID Connect: discovery, PKCE, state, nonce, `azp`, `iss` | [Okta's verified addresses were refused](bugs/verified-outside-the-token.md). There is no device grant |
 | SCIM, and its library's checks of patches | [Some escapes in filters were refused](bugs/small-hex-in-a-filter.md). A wrong guess: that removing an empty list of members empties the group |
-| Ranges, conditions, `Content-Disposition`, cookies, CSRF, CSP, zip64 | [A partial PUT was taken for a whole file](bugs/a-put-ignored-its-headers.md) |
+| Ranges, conditions, `Content-Disposition`, cookies, CSRF, CSP, zip64 | A partial PUT was taken for a whole file |
 | Every format check | [Four kinds of cut passed](format-ends.md#four-cuts-that-passed), and [two whole variants were cut](bugs/whole-variants-called-cut.md) |
 | Proxies, CSV, D-Bus, systemd units, Samba's module | Only what follows |
 

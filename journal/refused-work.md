@@ -20,14 +20,18 @@ Its device code calls packages that main lacks (`backlog`, `showing`, `transfers
 
 ## Its fixes
 
-Each that was taken has its entry in `bugs/`, and a test that was seen to fail on main. Testers then found four regressions in them within half an hour:
-[one was undone](bugs/an-outage-cut-a-streaming-read.md), [two](bugs/a-power-cut-kept-the-first-step-of-a-save.md) [were mended](bugs/starved-servers-kept-dialling.md), and one is a cost.
+Each that was taken has its entry in `bugs/`. Testers then found five regressions in them within the hour:
+[one was undone](bugs/an-outage-cut-a-streaming-read.md), [three](bugs/a-power-cut-kept-the-first-step-of-a-save.md) [were](bugs/verified-outside-the-token.md) [mended](bugs/starved-servers-kept-dialling.md), and one is a cost.
 
 These are not taken yet, so main has their bugs:
 
 | Entry in its `journal/bugs` | Kind |
 |---|---|
-| `a-missed-end-was-forgotten` | Before Linux 6.9 and without the connector, a failed pipeline's half file can leave unmarked |
+| `a-folder-is-absent-after-a-lost-state` | A new or emptied device calls names absent before the servers have listed them |
+| `an-open-missed-its-own-devices-save` | After an old disk, a save replaces its device's later one in silence |
+| `a-save-that-awaited-its-program-lost-its-turn` | Its second and third ways: a kill, and an accepted file |
+| `a-second-queued-save-hid-the-winner` | A colleague's save is late behind a slow queue |
+| `a-lost-save-waited-for-its-turn` | `EIO` until a lost save is given up. With its fix, `TestAStaleIndexDoesNotTakeASentSave…` failed once, probably because a commit became an upload |
 | `an-old-disk-offered-a-conflict-copy` | After an old disk, an editor replaces a conflict copy that it never read |
 | `a-reader-of-a-draft-knew-the-save-beneath` | A second conflict copy, patched on the wrong base |
 | `a-sent-save-passed-for-a-colleagues` | A needless conflict copy. Its test passes on main without the fix |
@@ -48,3 +52,13 @@ Each run is `audit local -for 90s -pace 300ms` on `94790066`, at a load of 140 t
 | 9815 | A needless conflict copy of a file that only one device writes |
 | 9806, 9817 | Passed |
 | 9830 to 9833, 9844, 9845 | Not played |
+
+## Checks that had been eased before it
+
+| Check | Now |
+|---|---|
+| `TestRandomChangesConverge` let one blind write excuse its author's marks on any file | Only on a file that holds what was written blindly |
+| The campaign drops every "replaced a save" problem | That is no easing. A problem there only ever excuses a loss, as told, so dropping it is stricter |
+| The hung block server's test could measure no connection | It must measure one |
+| `TestNoHalfFileReplacesAGoodOneInSilence` takes "good or marked" in every row | Not done |
+| `test/network` and `test/specimens` run alone | They still do, since [the first fails when starved](bugs/starved-servers-kept-dialling.md) |

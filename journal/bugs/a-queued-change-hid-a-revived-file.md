@@ -42,6 +42,6 @@ Only the last two runs of the first and third rows were side by side. They had 1
 ## Left
 
 - **The collapse.** In the ten runs with late news, 220 to 6,119 small files were late, mostly with nothing queued. Nine fell to 54 to 116 commits a second, against 175 to 286 in the runs without.
-  In seven, gateways took in 1.7 to 3.1 GB for 1 GB of saves, which suggests that commits were being sent again. See [the leads](../overload-leads.md).
+  In seven, gateways took in 1.7 to 3.1 GB for 1 GB of saves, which suggests that commits were being sent again. See the leads.
 - **A colleague's deletion does not show while this device's save of the file waits.** That is [by design](../lost-races.md#changes-that-have-not-lost), since the save would bring it back.
   If a third device's save does so first, over 10 s later, the checker rightly counts the deletion as late.

@@ -18,7 +18,7 @@ These are read from the records. No cause is confirmed, and none has a marked te
 | 9831, 9453 | A healthy revision was quarantined as rot. In 9831 the device had lost `drafts` and then `store`, and started on a full disk. The file lay in a directory with a provisional conflict name | A stale link under `files` passed for a stray |
 | 9802, 9817 | A second conflict copy. In both, a colleague had deleted the file and made another of its name while the first save was queued | [As after a slow move-away save](107-second-conflict-copy.md) |
 | 9607, 9449 | A needless copy. In 9607 a file's only author read it whole, through a partition and a repair, and then edited it | [A failed read ahead](a-failed-read-outlived-its-retry.md) |
-| 9844, 9609 again | `EIO` on a connected device, 5 and 12 s after its `store` was lost with unsent saves | [What that fix left](a-lost-save-waited-for-its-turn.md) |
+| 9844, 9609 again | `EIO` on a connected device, 5 and 12 s after its `store` was lost with unsent saves | What that fix left |
 | 9607 again | [`wait` stayed at two files](a-wait-stayed-at-two-files.md) | |
 | 9601, 9806, 9845 | One `wait` took over 10 s, while a zone or a gateway was out, at loads of 400 to 900 on 32 cores | |
 | 9801 | A device was killed while it read a file that was arriving, and started with no network. The rest of that file gave `EIO` | The manual says so. The check knows this only of a pause |
@@ -29,14 +29,14 @@ The first 16 records were not kept. Where such a seed did not fail in that way a
 
 | Seeds | Cause |
 |---|---|
-| 9426, 9466, 9472, 9608, 9710 | [Names were absent after a lost state](a-folder-is-absent-after-a-lost-state.md) |
-| 9426, 9607 | [Saves that waited for rules replaced each other](saves-that-wait-for-rules-replaced-each-other.md) |
-| 9464 | [An old disk offered a conflict copy](an-old-disk-offered-a-conflict-copy.md) |
+| 9426, 9466, 9472, 9608, 9710 | Names were absent after a lost state |
+| 9426, 9607 | Saves that waited for rules replaced each other |
+| 9464 | An old disk offered a conflict copy |
 | 9431 | [A power cut kept the first step of a save](a-power-cut-kept-the-first-step-of-a-save.md) |
 | 9432, 9444, 9458 | [Saves lost their turn](a-save-that-awaited-its-program-lost-its-turn.md) |
-| 9419, 9432, 9464 again | [One cause](a-reader-of-a-draft-knew-the-save-beneath.md) and [another](an-overtaken-open-began-a-second-copy.md) of a second copy |
+| 9419, 9432, 9464 again | One cause and [another](an-overtaken-open-began-a-second-copy.md) of a second copy |
 | 9435 | [A fetch failed after its file had come](a-fetch-failed-after-its-file-had-come.md) |
-| 9475, 9607, 9609 | [A lost save waited for its turn](a-lost-save-waited-for-its-turn.md) |
+| 9475, 9607, 9609 | A lost save waited for its turn |
 | 9472 again | [A deletion swallowed the end of a save](a-deletion-swallowed-the-end-of-a-save.md) |
 
 ## Where the check was wrong
