@@ -94,8 +94,8 @@ func (s script) run(t *testing.T) error {
 		return nil
 	case cmd.ProcessState.ExitCode() == 1:
 		return errors.New(last)
-	case strings.HasSuffix(last, "set VOUCH_V5"):
-		t.Skip("it needs a build of the fifth release as $VOUCH_V5")
+	case strings.Contains(last, "RUN: set VOUCH_V"):
+		t.Skip("it needs a build of an earlier release: ", last)
 	}
 	return fmt.Errorf("no verdict: %w", err)
 }

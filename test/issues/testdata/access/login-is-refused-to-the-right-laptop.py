@@ -1,0 +1,60 @@
+#!/usr/bin/env python3
+"""`vouch login` over a revoked state keeps its unsent saves. Ana has one laptop, and no other machine ever had its name.
+
+HOW=full: it is revoked, and her login fails since its disk has only 4 KiB free. She makes room, and logs in again.
+HOW=restore: it logs in again after a backup, and the servers are then restored from that backup. She logs in again.
+If that is refused, an administrator revokes it, as docs/signin.md says for a lost key, and she tries once more.
+CONTROL=1: the disk has room; the backup comes after the login.
+"""
+from people import *
+
+HOW = os.environ.get("HOW", "restore")
+
+
+def story(world):
+    c, idp = small(world).start(), Provider()
+    c.must("signin", "set", "--issuer", idp.url, "--client-id", "vouch")
+    c.must("user", "add", "ana")
+    c.must("folder", "create", "shared")
+    c.must("member", "add", "shared", "user:ana")
+    web, ana, disk = Site(c), Device(world, "ana", c.binary), world.root + "/ana"
+    os.makedirs(disk)
+    subprocess.run(["mount", "-t", "tmpfs", "-o", "size=64m,mode=700", "laptop", disk], check=True)
+    idp.be("ana")
+    need(web.login(ana)[0] == 0, "the first login failed")
+    settle(ana.start())
+    name = next(r["name"] for r in rows(c, "user", "show", "ana") if r["kind"] == "device")
+    if HOW == "restore" and not CONTROL:
+        c.must("backup", world.backups)
+    c.must("device", "revoke", name)
+    ana.stop()
+    if HOW == "full" and not CONTROL:
+        sh("cat /dev/zero > filler; truncate -s -4K filler", disk)
+    code, said = web.login(ana)
+    say("login:", code, " ".join(said.split()))
+    need((code != 0) == (HOW == "full" and not CONTROL), "that login went otherwise than meant")
+    sh("rm -f filler", disk)
+    if HOW == "restore":
+        settle(ana.start())
+        ana.stop()
+        if CONTROL:
+            c.must("backup", world.backups)
+        authority = c.keep_authority()
+        web.kill(), c.lose()
+        c = small(world, "r", backup=world.backups, authority=authority).load().open()
+        web = Site(c)
+    put(ana.start().shared + "/work.txt", "Ana's work")
+    time.sleep(1)
+    ana.stop()
+    code, said = web.login(ana)
+    if code:
+        c.must("device", "revoke", name)
+        code, said = web.login(ana)
+    if code:
+        return False, "Ana's only laptop cannot log in, even once revoked, and its save stays unsent: " + said.strip().splitlines()[-1]
+    ben = c.device("ben")
+    settle(ana.start(), ben)
+    return read(ben.shared + "/work.txt") == b"Ana's work", f"the laptop logged in, and Ben reads {read(ben.shared + '/work.txt')}"
+
+
+main(story)
