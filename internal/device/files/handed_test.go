@@ -18,8 +18,9 @@ func (f *openFile) handTo(m *member) *openFile {
 
 func TestAWriteThroughAHandedFileIsJudgedByWhatThatHasShown(t *testing.T) {
 	read := func(f *openFile) *openFile {
-		_, err := f.readAll()
+		text, err := f.readAll()
 		require.NoError(f.m.t, err)
+		f.m.NoteRead(f.process, f.handle, int64(len(text)))
 		return f.seek(0)
 	}
 	for name, c := range map[string]struct {
@@ -35,6 +36,9 @@ func TestAWriteThroughAHandedFileIsJudgedByWhatThatHasShown(t *testing.T) {
 			c.read("doc")
 			c.open("doc", overwrite).handTo(s).write("THEIRS!").close()
 		}, []string{"THEIRS!"}},
+		"read only by the client": {func(c, s *member) {
+			read(c.open("doc", os.O_RDWR)).handTo(s).write("old text").close()
+		}, []string{"theirs", "old text"}},
 		"replaced unread": {func(c, s *member) {
 			c.open("doc", os.O_RDWR).handTo(s).write("old").write(" text").close()
 		}, []string{"theirs", "old text"}},
@@ -73,7 +77,7 @@ func TestAStaleProgramsSaveThroughAHelperIsAConflictCopy(t *testing.T) {
 	})
 }
 
-func TestAStalePatchSwapsNoBytesBeneathAReader(t *testing.T) {
+func TestAStalePatchSwapsNoBytesBeneathAnotherWriter(t *testing.T) {
 	inBubble(t, func(t *testing.T, s *servers) {
 		a, b := s.join("a"), s.join("b")
 		a.write("doc", "the first")
@@ -82,7 +86,7 @@ func TestAStalePatchSwapsNoBytesBeneathAReader(t *testing.T) {
 		settle(a, b)
 		b.rewrite("doc", "one of theirs")
 		settle(b, a)
-		reader := a.as(newEditor()).open("doc", os.O_RDONLY)
+		reader := a.as(newEditor()).open("doc", os.O_RDWR).glance()
 		editor.patchDoc(0, "O")
 		text, err := reader.readAll()
 		require.NoError(t, err)

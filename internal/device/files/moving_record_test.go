@@ -270,7 +270,6 @@ func TestAnEditorIsStaleOnWhatAColleagueDidInAnotherFolder(t *testing.T) {
 
 func TestADeletionWaitsForNoFileThatIsNotItsCopy(t *testing.T) {
 	for way, write := range map[string]func(m *mover){
-		"equal bytes": func(m *mover) { m.write("../archive/a1", "1") },
 		"equal sizes": func(m *mover) { m.read("job/a1"); m.write("../archive/a1", "2") },
 		"a secret":    func(m *mover) { m.write("../archive/.env", m.read("job/a1")) },
 		"filled in": func(m *mover) {
@@ -357,5 +356,78 @@ func TestAnOriginalWaitsForACopyThatIsMovedOnBeforeItLeaves(t *testing.T) {
 		require.Equal(t, "1", colleague.read("job/a1"))
 		m.archiveIsOpen.Store(true)
 		require.NotContains(t, requireSame(m.member, colleague), "job/a1")
+	})
+}
+
+func TestADeletionWaitsForItsBytesHoweverTheyCameToAnotherFolder(t *testing.T) {
+	for way, move := range map[string]func(m *mover){
+		"unread": func(m *mover) { m.write("../archive/a1", "1"); m.remove("job/a1") },
+		"a copy of its copy": func(m *mover) {
+			m.moveOut("job/a1", "../archive/first", false)
+			m.write("../archive/second", m.read("../archive/first"))
+			m.unlinkName("../archive/first")
+		},
+	} {
+		t.Run(way, func(t *testing.T) {
+			inBubble(t, func(t *testing.T, s *servers) {
+				m, colleague := s.moverOf("a1")
+				move(m)
+				time.Sleep(time.Minute)
+				require.Contains(t, colleague.tree(), "job/a1")
+				m.archiveIsOpen.Store(true)
+				require.NotContains(t, requireSame(m.member, colleague), "job/a1")
+			})
+		})
+	}
+}
+
+func TestRemovingAnOriginalLeavesAnEditorStaleOnItsCopy(t *testing.T) {
+	inBubble(t, func(t *testing.T, s *servers) {
+		m, _ := s.moverOf("a1")
+		m.archiveIsOpen.Store(true)
+		m.write("../archive/a1", m.read("job/a1"))
+		m.wait()
+		editor := m.as(newEditor())
+		editor.read("../archive/a1")
+		m.inArchive("a1", &wire.Op{Verb: wire.Op_WRITE, Content: &wire.Content{}})
+		m.wait()
+		m.open("../archive/a1", os.O_WRONLY|os.O_APPEND).write("more").close()
+		m.remove("job/a1")
+		editor.write("../archive/a1", "mine")
+		time.Sleep(time.Minute)
+		page, err := folder.Snapshot(s.meta.View(), &wire.SnapshotRequest{Folder: archiveID})
+		require.NoError(t, err)
+		require.Contains(t, fmt.Sprint(page.Revisions), "conflict")
+	})
+}
+
+func TestDeletionsStandAfterAMoveIsGivenUp(t *testing.T) {
+	inBubble(t, func(t *testing.T, s *servers) {
+		m, colleague := s.moverOf("a1", "b2")
+		m.archiveIsOpen.Store(true)
+		manager := m.as(newEditor())
+		time.Sleep(time.Second)
+		require.ErrorIs(t, manager.tryRename("job", "../archive/job", files.NoReplace), syscall.EXDEV)
+		manager.mkdir("../archive/job")
+		colleague.write("job/new", "junk")
+		settle(colleague, m.member)
+		manager.remove("job/b2")
+		manager.remove("job/new")
+		settle(m.member, colleague)
+		manager.remove("job/new")
+		require.Equal(t, tree{"job": "/", "job/a1": "1"}, requireSame(m.member, colleague))
+	})
+}
+
+func TestCopyingOneFileOutKeepsNoOtherThatHasBeenRead(t *testing.T) {
+	inBubble(t, func(t *testing.T, s *servers) {
+		m, colleague := s.moverOf("a1")
+		m.archiveIsOpen.Store(true)
+		m.write("../archive/a1", m.read("job/a1"))
+		colleague.write("job/new", "junk")
+		settle(colleague, m.member)
+		m.read("job/new")
+		m.remove("job")
+		require.Empty(t, requireSame(m.member, colleague))
 	})
 }

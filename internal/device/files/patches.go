@@ -12,10 +12,17 @@ import (
 )
 
 // A patch means something only on the bytes that its program knows. So a stale program's draft begins as
-// a copy of those, from the servers. Failing that, or if others are reading the colleague's, it begins as those, and its conflict copy is marked.
+// a copy of those, from the servers. Failing that, or if others may write on the colleague's, it begins as those, and its conflict copy is marked.
 
 // rebasePatience is how long a write waits for that copy.
 const rebasePatience = 10 * time.Second
+
+// NoteRead is as in package vfs.
+func (c *Core) NoteRead(p Process, number Handle, end int64) {
+	if h, err := c.handle(number); err == nil && p != h.Opener {
+		c.locked(func() { h.NoteReader(p, end) })
+	}
+}
 
 // beginStalePatch runs before an edit. It may unlock the core, and reports whether the edit will mix two revisions.
 func (c *Core) beginStalePatch(ctx context.Context, h *handle, p Process, change edit) (mixes bool) {

@@ -19,14 +19,24 @@ func (j *Judge) writerOf(p Process, h *Handle) (_ *seen.Program, isInformed bool
 	if e.GetSaved() == nil {
 		return program, false
 	}
-	handed, t := seen.Handed{Opener: h.Use.program, CanRead: h.canShowLastSave(), ReadTo: h.readTo, Size: j.savedSize(h.Inode)}, j.TargetOf(e)
+	handed, t := seen.Handed{Opener: h.Use.program, CanRead: h.canShowLastSave(), ReadTo: min(h.readTo, h.readers[p]), Size: j.savedSize(h.Inode)}, j.TargetOf(e)
 	program.WriteThrough(handed, t)
 	return program, handed.IsInformed(t)
 }
 
+// NoteReader follows Judge.Read for a read by another process than the opener.
+func (h *Handle) NoteReader(p Process, end int64) {
+	if h.readers == nil {
+		h.readers = map[Process]int64{}
+	}
+	h.readers[p] = max(h.readers[p], end)
+}
+
 func (h *Handle) canShowLastSave() bool { return h.Access() != os.O_WRONLY && h.Flags&os.O_TRUNC == 0 }
 
-// IsShownToOthers reports whether an inode's bytes may have been read through an open file that a process did not open. They must then stay beneath it.
+// IsShownToOthers reports whether an inode's bytes may have been read through a writable file that a process did not open. Its writes need them to stay.
 func IsShownToOthers(p Process, n Inode) bool {
-	return anyOf(n.Handles(), func(h *Handle) bool { return h.Opener != p && h.canShowLastSave() && (!h.isWatched || h.readTo > 0) })
+	return anyOf(n.Handles(), func(h *Handle) bool {
+		return h.Opener != p && h.Writable() && h.canShowLastSave() && (!h.isWatched || h.readTo > 0)
+	})
 }

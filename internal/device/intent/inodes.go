@@ -57,8 +57,9 @@ type Handle struct {
 	harm        seen.Harm // The most that it has done to the last save, in the current draft.
 	overwriting seen.Overwriting
 	misreading  seen.Misreading
-	isWatched   bool  // Each of its reads is heard of.
-	readTo      int64 // The furthest end of those that showed the last save.
+	isWatched   bool              // Each of its reads is heard of.
+	readTo      int64             // The furthest end of those that showed the last save.
+	readers     map[Process]int64 // The furthest end of each one's, but for the opener.
 }
 
 // Access is one of os.O_RDONLY, O_WRONLY and O_RDWR.

@@ -104,6 +104,9 @@ func (a *adapter) Read(_ <-chan struct{}, in *fuse.ReadIn, buffer []byte) (fuse.
 	if err != nil {
 		return nil, status(err)
 	}
+	if n > 0 && handleOf(in.Fh).IsWatched() {
+		a.core.NoteRead(a.processes.Owner(in.Pid), handleOf(in.Fh), int64(in.Offset)+int64(n))
+	}
 	return fuse.ReadResultData(buffer[:n]), fuse.OK
 }
 

@@ -58,6 +58,7 @@ func (m Moves) Create(e tree.File) (original tree.File) {
 	}
 	if original.Kind == e.Kind && (!found || m.isRecent(refused.AtNs)) {
 		m.tie(original, e, record{Link: link{ByRename: true}, Copied: m.versionOf(original), Copier: refused.Run, BeganNs: m.Tick()})
+		m.Core.State(original.Folder).lastCopy = lastCopy{refused.Run, m.Tick()}
 	}
 	return original
 }
@@ -100,6 +101,9 @@ func (m Moves) Saved(e tree.File) {
 
 func (m Moves) tieToReads(e tree.File) {
 	saved := m.versionOf(e)
+	if saved.Sum != 0 && saved.Size > 0 {
+		m.Core.State(e.Folder).saves.note(read{version: version{Sum: saved.Sum}, file: e.ID, atNs: m.Tick()})
+	}
 	for _, f := range m.Core.Folders() {
 		if f == e.Folder || saved.Size == 0 {
 			continue
@@ -113,6 +117,18 @@ func (m Moves) tieToReads(e tree.File) {
 			}
 		}
 	}
+}
+
+// savedElsewhere returns a file that has lately been saved in another folder, still has some bytes, and is not private.
+func (m Moves) savedElsewhere(from *tree.Folder, v version) tree.File {
+	for _, f := range m.Core.Folders() {
+		for _, save := range m.Core.State(f).saves.latest(v.Sum) {
+			if e := m.Core.Get(f.Key(save.file)); f != from && e.Exists() && !e.IsPrivate() && m.versionOf(e).Sum == v.Sum {
+				return e
+			}
+		}
+	}
+	return tree.File{}
 }
 
 // isBetter reports whether a reading says more of an original's copy than its record does.
@@ -135,11 +151,20 @@ func (m Moves) isBetter(original, copied tree.File, r record) bool {
 }
 
 func (m Moves) tie(original, copied tree.File, r record) record {
+	r = m.pointAt(copied, r)
+	m.put(m.Idle, original.Key, r)
+	return r
+}
+
+func (m Moves) pointAt(copied tree.File, r record) record {
 	ops := m.ops(copied.Key)
-	if r.Link.Folder, r.Link.Copy, r.After = copied.Folder.Id, copied.ID, ops.Last; !r.Link.ByRename && copied.Unsent == nil && copied.Draft == nil {
+	r.IsRemoved, r.Former = false, 0
+	if r.Link.Folder, r.Link.Copy, r.After = copied.Folder.Id, copied.ID, ops.Last; m.versionOf(copied).mayEqual(r.Copied) && copied.Unsent == nil && copied.Draft == nil {
 		r.After = max(ops.LastSave, 1) - 1
 	}
-	m.put(m.Idle, original.Key, r)
+	if r.Link.ArrivedNs == 0 && m.fateOf(r) == Arrived {
+		r.Link.ArrivedNs = m.Tick()
+	}
 	return r
 }
 
@@ -151,7 +176,7 @@ func (m Moves) review(original, copied tree.File, r *record) bool {
 	if original.Entry == nil || r.IsEnded || r.IsCarried && !r.IsUnsure {
 		return true
 	}
-	saved := m.versionOf(copied)
+	saved, wasUnsure := m.versionOf(copied), r.IsUnsure
 	if now := m.versionOf(original); r.Copied.Sum == 0 && now.Size == r.Copied.Size && now.Theirs == r.Copied.Theirs {
 		r.Copied = now
 	}
@@ -163,7 +188,7 @@ func (m Moves) review(original, copied tree.File, r *record) bool {
 	if r.IsUnsure = r.IsUnsure && !saved.isComparable(r.Copied); r.IsUnsure {
 		return true
 	}
-	if !r.Link.ByRename && isNamesake && r.Link.ArrivedNs == 0 {
+	if !r.Link.ByRename && isNamesake && wasUnsure {
 		m.tieDirectories(original, copied, *r)
 	}
 	if r.Link.ByRename || !original.Exists() {
@@ -188,18 +213,23 @@ func (m Moves) tieDirectories(original, copied tree.File, file record) {
 
 // isLive reports whether a deletion may yet make a move of a copy.
 func (m Moves) isLive(f *tree.Folder, r record) bool {
+	return !r.IsEnded && (r.Link.ByRename || m.isFresh(f, r) || m.fateOf(r).Waits())
+}
+
+func (m Moves) isFresh(f *tree.Folder, r record) bool {
 	last := m.Core.State(f).lastCopy
-	return !r.IsEnded && (r.Link.ByRename || m.isRecent(max(r.BeganNs, r.Link.ArrivedNs)) || last.run == r.Copier && m.isRecent(last.atNs) || m.fateOf(r).Waits())
+	return m.isRecent(max(r.BeganNs, r.Link.ArrivedNs)) || last.run == r.Copier && m.isRecent(last.atNs)
 }
 
 // carry gives a copy what a rename would have left with the file.
 func (m Moves) carry(original, copied tree.File, r *record) {
-	if copied.Kind != wire.Kind_FILE || copied.Saved == nil || copied.Draft != nil {
+	if copied.Kind != wire.Kind_FILE || copied.Saved == nil || copied.Draft != nil || !m.versionOf(copied).mayEqual(r.Copied) {
 		return
 	}
-	if r.IsCarried = true; r.Copied.Theirs != 0 && !copied.Saved.Foreign {
+	if !r.IsCarried && r.Copied.Theirs != 0 && !copied.Saved.Foreign {
 		m.Core.Inherit(copied, original, r.Copied.Theirs)
 	}
+	r.IsCarried = true
 	if reason := doubt.Words(original.Doubt()); reason != "" && m.versionOf(copied).mayEqual(m.versionOf(original)) {
 		m.Core.Mark(copied.Key, reason)
 	}
@@ -230,15 +260,12 @@ func (m Moves) Pass(from tree.Key, to uint64) {
 	m.wake(from)
 }
 
-// passOn runs as an entry that the servers never had is deleted. If it is a copy that has been copied in turn, its originals wait for that.
-func (m Moves) passOn(e tree.File) {
-	next, found := m.in(m.Idle, e.Key)
-	if m.forget(e.Key); !found || !m.stillHasCopy(next) {
-		return
-	}
-	m.update(e.Key, func(original tree.Key, r *record) bool {
-		if original.Folder.Id != next.Link.Folder {
+// passOn runs as an entry that has been copied is deleted. If it is itself a copy that has not arrived, its originals wait for the next.
+func (m Moves) passOn(e tree.File, next record) {
+	m.update(e.Key, func(_ tree.Key, r *record) bool {
+		if r.Link.ArrivedNs == 0 && m.stillHasCopy(next) {
 			r.Link.Folder, r.Link.Copy, r.Link.ArrivedNs, r.After, r.Former = next.Link.Folder, next.Link.Copy, next.Link.ArrivedNs, next.After, 0
+			r.IsCarried = true
 		}
 		return true
 	})
@@ -265,7 +292,7 @@ func (m Moves) Purge(k tree.Key) {
 
 // follow keeps the records of a copy in step with it.
 func (m Moves) follow(e tree.File) {
-	m.update(e.Key, func(_ tree.Key, r *record) bool {
+	m.update(e.Key, func(original tree.Key, r *record) bool {
 		if r.IsEnded { // Once a colleague has replaced or deleted the copy, no restore can lose it.
 			return e.Remote.GetDevice() == "" || e.Remote.Device == m.Device || m.Core.IsInDoubt(e.Folder) || e.Folder.RolledBack ||
 				!e.Remote.Deleted && sumOf(e.Remote.Content) == r.Copied.Sum
@@ -276,6 +303,11 @@ func (m Moves) follow(e tree.File) {
 		back := *r
 		if back.Link.Copy, back.Former = r.Former, 0; r.Former != 0 && m.fateOf(*r) == Unwanted && m.fateOf(back).Waits() {
 			*r = back // It was only put aside for a save.
+		}
+		if r.IsRemoved && m.fateOf(*r) == Unwanted {
+			if other := m.savedElsewhere(original.Folder, r.Copied); other.Exists() {
+				*r = m.pointAt(other, *r)
+			}
 		}
 		if r.Link.ArrivedNs == 0 && m.fateOf(*r) == Arrived {
 			r.Link.ArrivedNs = m.Tick()

@@ -1,6 +1,9 @@
 package moving
 
 import (
+	"bytes"
+	"slices"
+
 	"vouch/internal/device/entry"
 	"vouch/internal/device/timings"
 	"vouch/internal/device/tree"
@@ -30,17 +33,20 @@ func (m Moves) Remove(e tree.File, deleter func() Deleter) (isMoved bool) {
 	if m.isIdle() {
 		return false
 	} else if e.Agreed == nil {
-		m.passOn(e)
+		next, _ := m.in(m.Idle, e.Key)
+		m.passOn(e, next)
+		m.forget(e.Key)
 		return false
 	}
 	by := deleter()
 	r, found := m.in(m.Idle, e.Key)
+	isRepeated := r.IsUncopied && r.Copied.Sum == m.versionOf(e).Sum // Whoever deletes it again means it.
 	if found = found && m.isLive(e.Folder, r) && (by.isMoverOf(r) || m.stillHasCopy(r)); !found {
 		m.forget(e.Key)
 	}
 	if e.IsDir() {
 		if found {
-			m.spareArrivals(e, r.BeganNs, 0)
+			m.spareArrivals(e, 0, func(file tree.File, arrivedNs int64) bool { return m.isAddition(e, r, file, arrivedNs) })
 		}
 		if !r.Link.ByRename || !m.stillHasCopy(r) { // Its deletion has nothing to wait for.
 			m.forget(e.Key)
@@ -51,9 +57,12 @@ func (m Moves) Remove(e tree.File, deleter func() Deleter) (isMoved bool) {
 	if !found || !r.Copied.mayEqual(now) || hasMissed(r.Copied, now) {
 		twin := m.twinOf(e)
 		if !twin.Exists() || twin.Kind != e.Kind || !m.versionOf(twin).mayEqual(now) {
+			twin = m.savedElsewhere(e.Folder, now)
+		}
+		if !twin.Exists() {
 			m.forget(e.Key)
-			if found && (by.isMoverOf(r) || hasMissed(r.Copied, now) && !by.Holds && !by.Refills) || m.isLeftOut(e, by) {
-				m.put(m.Waiting, e.Key, record{IsUncopied: true})
+			if found && (by.isMoverOf(r) || hasMissed(r.Copied, now) && !by.Holds && !by.Refills) || !isRepeated && m.isLeftOut(e, by) {
+				m.put(m.Waiting, e.Key, record{IsUncopied: true, Copied: now})
 			}
 			return false
 		}
@@ -75,6 +84,7 @@ func (m Moves) Remove(e tree.File, deleter func() Deleter) (isMoved bool) {
 		m.carry(e, copied, &r)
 	}
 	m.put(m.Waiting, e.Key, r)
+	m.passOn(e, r)
 	return isSame && by.isMoverOf(r) && m.versionOf(copied).isComparable(now)
 }
 
@@ -107,7 +117,9 @@ func (m Moves) isLeftOut(e tree.File, by Deleter) bool {
 	arrived, isNewer := e.Saved.GetArrivedNs(), false
 	for above := tree.Parent(m.Core, e); above.Entry != nil && !above.IsRoot(); above = tree.Parent(m.Core, above) {
 		if r, found := m.in(m.Idle, above.Key); found && m.isLive(e.Folder, r) && m.stillHasCopy(r) {
-			if isNewer = isNewer || isTheirs(e) && arrived > r.BeganNs; by.isMoverOf(r) {
+			isNewer = isNewer || m.isAddition(above, r, e, arrived)
+			// A program that stays may have given its move up, and an older file with no copy shows that.
+			if by.isMoverOf(r) && (by.WasGiven(m.Core.Path(above)) || max(arrived, e.Ctime()) > r.BeganNs && m.isFresh(e.Folder, r)) {
 				return true
 			}
 		}
@@ -119,19 +131,27 @@ func (m Moves) isLeftOut(e tree.File, by Deleter) bool {
 	return false
 }
 
-func isTheirs(e tree.File) bool { return entry.VersionOf(e.Saved).Theirs != 0 }
+// isAddition reports a colleague's file that has come since the copying of a directory began.
+// If only some of its files may have been copied, one that has been read here is no surprise.
+func (m Moves) isAddition(directory tree.File, r record, e tree.File, arrivedNs int64) bool {
+	if entry.VersionOf(e.Saved).Theirs == 0 || arrivedNs <= r.BeganNs {
+		return false
+	}
+	return r.Link.ByRename || bytes.Equal(directory.Place.Name, m.get(m.keyOf(r)).GetPlace().GetName()) ||
+		!slices.ContainsFunc(m.Core.State(e.Folder).reads.latest(m.versionOf(e).Sum), func(r read) bool { return r.file == e.ID })
+}
 
 // spareArrivals runs as a directory that was copied goes. It brings back what colleagues had added since the copying began.
-func (m Moves) spareArrivals(directory tree.File, beganNs, arrivedNs int64) {
+func (m Moves) spareArrivals(directory tree.File, arrivedNs int64, isAddition func(tree.File, int64) bool) {
 	for id := range m.Core.Leavers(directory.Key) {
 		e := m.Core.Get(directory.Folder.Key(id))
 		arrived := max(arrivedNs, e.Saved.GetArrivedNs())
 		switch _, _, isCopied := m.recorded(e.Key); {
 		case e.Exists():
 		case e.IsDir():
-			m.spareArrivals(e, beganNs, arrived)
-		case !isCopied && isTheirs(e) && arrived > beganNs:
-			m.put(m.Waiting, e.Key, record{IsUncopied: true})
+			m.spareArrivals(e, arrived, isAddition)
+		case !isCopied && isAddition(e, arrived):
+			m.put(m.Waiting, e.Key, record{IsUncopied: true, Copied: m.versionOf(e)})
 		}
 	}
 }

@@ -63,12 +63,12 @@ type Core interface {
 
 // Folder is what one remembers. The zero value is empty.
 type Folder struct {
-	reads      reads
-	lastCopy   lastCopy
-	waiters    map[uint64][]tree.Key // The deletions that wait for each copy here.
-	parked     []tree.Key            // Those of them that may hold up their own folders.
-	wasInDoubt bool                  // When one of those was parked.
-	isBlocked  bool                  // One of its own is parked, and would stay so.
+	reads, saves reads
+	lastCopy     lastCopy
+	waiters      map[uint64][]tree.Key // The deletions that wait for each copy here.
+	parked       []tree.Key            // Those of them that may hold up their own folders.
+	wasInDoubt   bool                  // When one of those was parked.
+	isBlocked    bool                  // One of its own is parked, and would stay so.
 }
 
 // lastCopy says which run last copied from a folder, and when. All that it has copied lasts for as long.
@@ -128,7 +128,7 @@ func (m Moves) fateOf(r record) Fate {
 		facts.Landed = e.IsRoot() || e.Alive() && (e.IsDir() || !facts.Queued && r.Copied.Sum != 0 && sumOf(e.Remote.Content) == r.Copied.Sum)
 		facts.Queued = facts.Queued || e.Unsent != nil && e.Turn != 0 || !facts.RuledOut && m.Core.IsBeingJudged(k)
 	} else if e.GetAgreed() != nil { // A save may be about to fill its name.
-		facts.Queued, facts.Unsent = facts.Queued || e.Turn != 0, true
+		facts.Unsent = true // Its deletion may wait in turn, so it holds up no folder.
 	}
 	return Judge(facts)
 }
@@ -158,8 +158,8 @@ func (m Moves) await(e tree.File, r record, position uint64) (holdsUpFolder bool
 	if waiters := f.waiters[copied.ID]; len(waiters) == 0 || waiters[len(waiters)-1] != e.Key {
 		f.waiters[copied.ID] = append(waiters, e.Key)
 	}
-	// Two folders must not wait for each other.
-	if m.needsPerson(r) || m.ops(copied).Last > position && m.AreUnderWay(copied.Folder) {
+	// Two folders must not wait for each other, nor one for itself.
+	if m.needsPerson(r) || copied.Folder == e.Folder || m.ops(copied).Last > position && m.AreUnderWay(copied.Folder) {
 		return false
 	}
 	f.parked, f.wasInDoubt = append(f.parked, e.Key), f.wasInDoubt || m.Core.IsInDoubt(copied.Folder)
@@ -245,7 +245,7 @@ func (m Moves) unpark(e tree.File, position uint64) {
 	r := m.find(e)
 	fate := m.fateOf(r)
 	if !fate.Waits() || !e.Alive() {
-		if m.forget(e.Key); fate == Arrived && !e.IsDir() {
+		if m.forget(e.Key); fate == Arrived && !e.IsDir() || r.IsUncopied {
 			r.Link.ArrivedNs, r.IsEnded = m.Tick(), true
 			m.put(m.Idle, e.Key, r)
 		}

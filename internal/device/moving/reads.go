@@ -34,7 +34,7 @@ func (v version) mayEqual(other version) bool {
 	return v.Size == other.Size && (v.Sum == other.Sum || !v.isComparable(other))
 }
 
-// read is a program's opening of a file.
+// read is a program's opening of a file, or its saving.
 type read struct {
 	version
 	file, name, run uint64
@@ -72,6 +72,16 @@ func (v version) keys() []version {
 		return []version{{Size: v.Size}}
 	}
 	return []version{{Sum: v.Sum}, {Size: v.Size}}
+}
+
+// latest returns the last few that have some content.
+func (s *reads) latest(sum uint64) (found []read) {
+	for _, all := range []map[version][]read{s.older, s.newer} {
+		if alike := all[version{Sum: sum}]; sum != 0 {
+			found = append(found, alike[max(0, len(alike)-maxAlike):]...)
+		}
+	}
+	return found
 }
 
 // take returns the reads of which a save may be the copy: those of its name, if there are any.

@@ -1,12 +1,12 @@
 package seen
 
-// An open file may pass to another program, by inheritance or through a socket. What it has shown goes with it.
+// An open file may pass to another program, by inheritance or through a socket. What it shows that one counts as read.
 
 // Handed is such a file.
 type Handed struct {
 	Opener       *Program
 	CanRead      bool
-	ReadTo, Size int64 // The furthest end of a read that was heard of, whoever made it.
+	ReadTo, Size int64 // The furthest end of the writer's own reads, as far as they were heard of.
 }
 
 // IsKernel reports a thread of the kernel, as writes a mounted disk image. It serves any file, and knows none.
@@ -23,7 +23,7 @@ func (p *Program) WriteThrough(h Handed, t Target) {
 	worksForOpener := known.Source == BySaving && h.IsInformed(t)
 	switch {
 	case t.Theirs == 0, informant != nil && !p.Stale(t, Replace):
-	case h.ReadTo > 0 && h.ReadTo >= min(h.Size, maxGlance+1) && h.IsInformed(t):
+	case h.ReadTo > 0 && h.ReadTo >= min(h.Size, maxGlance+1):
 		p.Read(t)
 	case worksForOpener && (informant == nil || !h.CanRead):
 		p.put(t, Record{Version: t.Version})

@@ -64,6 +64,8 @@ type Handles interface {
 	LineageOf(h Handle) (Lineage, error)
 	Read(ctx context.Context, h Handle, data []byte, offset int64) (int, error)
 	ReadPages(ctx context.Context, h Handle, data []byte, offset int64) (int, error)
+	// NoteRead follows a read through a watched handle, and says whose it was.
+	NoteRead(p Process, h Handle, end int64)
 	Write(ctx context.Context, p Process, h Handle, data []byte, offset int64) error
 	Allocate(ctx context.Context, p Process, h Handle, offset, length int64, keepSize, zero bool) error
 	Sync(h Handle) error
