@@ -37,7 +37,7 @@ func chooseDevice(user *wire.PartyDetail, was former, stem string) (name string,
 		return user.Devices[unused].Name, wire.Change_NOBODY, nil
 	case len(live) >= maxDevices && (i < 0 || user.Devices[i].Revoked):
 		return "", 0, fmt.Errorf("%s has %d devices already: ask an administrator to revoke some", user.Party.Name, len(live))
-	case was.awaitsWipe():
+	case i >= 0 && was.awaitsWipe(user.Devices[i]):
 		return "", 0, fmt.Errorf("the device %s has been ordered wiped: start its client, and log in once it has removed its synced files", was.name)
 	case i >= 0:
 		return was.name, wire.Change_RETURNING, nil
@@ -47,10 +47,11 @@ func chooseDevice(user *wire.PartyDetail, was former, stem string) (name string,
 	return stem + strings.ToLower(rand.Text()[:4]), wire.Change_NOBODY, nil
 }
 
-// awaitsWipe reports an order that a new key would escape.
-func (f former) awaitsWipe() bool {
+// awaitsWipe reports an order that a new key would escape. After a restore it may name an earlier key than the state has.
+func (f former) awaitsWipe(device *wire.Device) bool {
+	keys := append([][]byte{device.LastKey()}, f.keys...)
 	return slices.ContainsFunc(f.wipes, func(w *wire.Wipe) bool {
-		return control.AwaitsReport(w) && slices.ContainsFunc(f.keys, func(key []byte) bool { return bytes.Equal(key, w.Key) })
+		return control.AwaitsReport(w) && slices.ContainsFunc(keys, func(key []byte) bool { return bytes.Equal(key, w.Key) })
 	})
 }
 
