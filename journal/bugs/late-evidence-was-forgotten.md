@@ -23,6 +23,9 @@
 - **Weighed:** Marking every followed save after a power cut. A program that is killed after its close marks only a file that shrank, so a stopped machine does the same.
   Marking every synced file whose release the client had not heard would mark healthy saves in any crash, so it takes a descriptor that is seen to be open.
 - **Wrong turn:** Recording a reading before its copy was logged made a parent that only takes in a child's output a reader itself. An HDF5 file was then marked as unread.
+- **Regressions, which a model found by attacking this fix:** A batch whose files were all appended to, or named like logs, never went on: a failure held all 20, and 904 of 5,000 healthy ones made way and were marked.
+  One such file now goes on from another (`TestABatchGoesOnFromEachFileThoughAllLookLikeLogs`). A healthy `wget` had 15 of 20 undated pages marked while it still ran. Only its end counts now, and only through its next file
+  (`TestAnUndatedDownloadIsMarkedOnlyIfItsProgramFails`). So a cut download that two more follow, or an exit with 8, is silent, as in the sixth release.
 - **Tests:** Those of `files/followed_test.go`, most with a restart, a crash and two hours put in; `TestASyncedFileThatIsStillOpenComesBackFromACrashMarked`; `TestOtherUsersProgramsAreListedIfTheyMayEnter`.
 - **Cost:** A row written and deleted for each save whose program runs on. A look at the writer's descriptors for each close after an fsync. A healthy save with no fsync is marked if its program ends within the minute while no client runs.
   So is a failed batch's last good file, if that shrank.

@@ -193,3 +193,36 @@ func TestAMarkerIsMarkedThoughItsScriptHasEndedByThen(t *testing.T) {
 		require.Contains(t, s.markOn("DONE"), "data")
 	})
 }
+
+func TestABatchGoesOnFromEachFileThoughAllLookLikeLogs(t *testing.T) {
+	for name, flags := range map[string]int{"car_crash.%d.obj": overwrite, "table%d": os.O_WRONLY | os.O_CREATE | os.O_APPEND} {
+		for _, pause := range []time.Duration{0, time.Second} {
+			inBubble(t, func(t *testing.T, s *servers) {
+				a := s.join("a")
+				batch := a.program()
+				for i := range 5 {
+					batch.open(fmt.Sprintf(name, i), flags).write("whole").close()
+					time.Sleep(pause)
+				}
+				batch.exitWith(1)
+				a.wait()
+				require.Equal(t, 1, a.Status().Held+a.Status().Doubted, "%s, %v apart", name, pause)
+			})
+		}
+	}
+}
+
+func TestAnUndatedDownloadIsMarkedOnlyIfItsProgramFails(t *testing.T) {
+	for code, isMarked := range map[int]bool{0: false, 4: true} {
+		inBubble(t, func(t *testing.T, s *servers) {
+			a := s.join("a")
+			wget := a.tool("wget")
+			wget.write("page", "text")
+			next := wget.open("next", overwrite).write("text")
+			time.Sleep(5 * time.Second)
+			next.closeAndExit(code)
+			a.wait()
+			require.Equal(t, isMarked, s.markOn("page") != "")
+		})
+	}
+}

@@ -34,7 +34,9 @@ type handle struct {
 
 // Create makes a file and opens it. It takes the flags of os.OpenFile.
 func (c *Core) Create(p Process, directory Node, name string, flags int, mode fs.FileMode) (attr Attr, h Handle, err error) {
-	c.decideBeforeName(intent.MoverTo(p, name, flags), directory, name)
+	var mover Process
+	c.locked(func() { mover = c.intent.MoverTo(p, name, flags) })
+	c.decideBeforeName(mover, directory, name)
 	err = c.withRoom(func() (err error) {
 		attr, h, err = c.create(p, directory, name, flags, mode)
 		return err
@@ -87,7 +89,7 @@ func (c *Core) moverTo(p Process, number Node, flags int) Process {
 	if opensForWriting(flags) {
 		c.locked(func() {
 			if n := c.byNumber[number]; n != nil && len(c.awaited) > 0 {
-				p = intent.MoverTo(p, string(c.entryOf(n).view().GetPlace().GetName()), flags)
+				p = c.intent.MoverTo(p, string(c.entryOf(n).view().GetPlace().GetName()), flags)
 			}
 		})
 	}

@@ -359,3 +359,15 @@ func TestAcceptingANamesakeFreesNoStashedStump(t *testing.T) {
 		require.Equal(t, goodWords, s.join("b").read("doc"))
 	})
 }
+
+func TestAHealthyEditComesOutOfAStashThoughGitHasSeenAHeldAppend(t *testing.T) {
+	inBubble(t, func(t *testing.T, s *servers) {
+		a := withHeldText(s, goodWords+", and half of")
+		a.git("diff").read("doc")
+		for _, step := range [][2]string{{"checkout", goodWords}, {"stash", "A" + goodWords[1:] + ", and so"}} {
+			a.git(step[0]).open("doc", overwrite).write(step[1]).closeAndExit(0)
+			a.wait()
+			require.Zero(t, a.Status().Held+a.Status().Doubted, step[0])
+		}
+	})
+}

@@ -85,11 +85,11 @@ func (h *history) mayYetFail(p *program, save Save) bool {
 	return matters && (p.status.State == Running || p.status.Provisional) && !p.command.IsShell()
 }
 
-// MovedOn is as for a Use.
-func (a *Aftermath) MovedOn(id ID) {
+// MovedOn is as for a Use. mayTell is that of the next file.
+func (a *Aftermath) MovedOn(id ID, mayTell bool) {
 	a.drop(func(f *followed) bool {
 		switch p := f.find(id); {
-		case p == nil || p.mayRetry(f.save):
+		case p == nil || mayTell && !f.MayTell:
 			return false
 		case f.mayMoveOn && p.firstWrite != 0:
 			f.mayMoveOn, p.carriedOn = false, true
@@ -148,6 +148,7 @@ func (f *followed) hindsight(now time.Time) string {
 	wasDismissed := slices.ContainsFunc(f.programs, func(p *program) bool { return p.carriedOn && Requests.has(p.status.stoppedBy()) })
 	switch {
 	case f.wasLate && verdict != brokeOff, wasDismissed && !f.save.shrank():
+	case verdict == cutOff: // A downloader that has gone on tells only by its end.
 	case habits.BlamesServer(f.opener().command.Name, f.opener().status.Code):
 	case verdict.Reason != "":
 		return afterwards + verdict.Reason

@@ -136,11 +136,11 @@ func (t *Trace) Weigh(s *Save) Finding {
 	}
 	switch {
 	case found != Finding{}:
-	case t.NeedsText(s) && s.Text.MayComeOf(t.Text) && (s.shortens() || s.Text.Words >= t.Text.Words*9/10):
+	case t.NeedsText(s) && s.Text.MayComeOf(t.Text):
 		if found.IsCopy = s.By.Unstashes && t.isRecent(s); !found.IsCopy { // A stash merges and converts what it brings back.
 			found.Misgiving = Resembles
 		}
-	case t.MayReturnTo(s) && s.By.Unstashes && t.isAt(s) && !t.IsHarmless && s.Size < s.SizeBefore && s.Size < (t.Size+t.SizeBefore)/2 && t.Size < t.SizeBefore:
+	case t.mayBeUnstashed(s) && t.isAt(s) && !t.IsHarmless:
 		found.Misgiving = Shorter
 	case t.File == s.File && !t.IsSucceeded && (t.Before == s.Before || s.SizeBefore == 0) && s.Size < t.SizeBefore && !t.isRerun(s):
 		found.Misgiving = Shorter
@@ -189,12 +189,17 @@ func (t *Trace) MayReturnTo(s *Save) bool {
 	return t.IsStashed && s.By.IsVersionControl && (t.isAt(s) || s.By.Unstashes)
 }
 
+// mayBeUnstashed reports a stash that shortens a file to nearer its size than the last good one's. Likeness alone says nothing, since that one has it too.
+func (t *Trace) mayBeUnstashed(s *Save) bool {
+	return t.MayReturnTo(s) && s.By.Unstashes && t.Size < t.SizeBefore && s.Size < s.SizeBefore && s.Size < (t.Size+max(t.SizeBefore, s.SizeBefore))/2
+}
+
 // NeedsText reports whether Weigh looks at a save's. It does not at one that lengthens its file, or is from a second run of the same program.
 func (t *Trace) NeedsText(s *Save) bool {
 	if t.Text.Words == 0 || s.Size > 3*t.Size || t.Size > 3*s.Size || t.isRerun(s) {
 		return false
 	} else if s.By.IsVersionControl {
-		return t.MayReturnTo(s) && (s.By.Unstashes || s.Size < s.SizeBefore)
+		return t.mayBeUnstashed(s)
 	}
 	return s.Size < s.SizeBefore && !s.IsEdit || s.shortens() && t.isRecent(s)
 }

@@ -43,10 +43,9 @@ func (j *Judge) Open(h *Handle) {
 		h.Use = &Use{Use: finished.Open(n.Number(), finished.ID(h.Opener), watch, j.cfg.Stopwatch()), opened: j.tick()}
 		h.Use.program, h.Use.byIgnoredName = j.Program(h.Opener), j.opensByIgnoredName(h)
 		j.copiers.MovedOn(finished.ID(h.Opener))
-		if MoverTo(h.Opener, string(j.entryOf(n).GetPlace().GetName()), h.Flags) != 0 {
-			j.cfg.Aftermath.MovedOn(finished.ID(h.Opener))
-			j.cfg.Aftermath.MovedOn(finished.ID(h.Use.program.Parent()))
-		}
+		h.Use.MayTell = mayTell(string(j.entryOf(n).GetPlace().GetName()), h.Flags)
+		j.cfg.Aftermath.MovedOn(finished.ID(h.Opener), h.Use.MayTell)
+		j.cfg.Aftermath.MovedOn(finished.ID(h.Use.program.Parent()), h.Use.MayTell)
 		if h.Flags&os.O_TRUNC != 0 && j.savedSize(n) > 0 {
 			h.Use.NoteEmptied()
 		}
@@ -58,17 +57,28 @@ func (j *Judge) Open(h *Handle) {
 
 var failureWords = strings.Fields("log logs err stderr error errors crash traceback failed failure failures")
 
-// MoverTo returns a process that opens a file to write, or zero if that is no sign that it has gone on: it may be telling of its failure.
-func MoverTo(p Process, name string, flags int) Process {
+// mayTell is as in finished.Use.
+func mayTell(name string, flags int) bool {
 	for word := range strings.FieldsFuncSeq(strings.ToLower(name), func(c rune) bool { return !unicode.IsLetter(c) }) {
 		if slices.Contains(failureWords, word) {
-			return 0
+			return true
 		}
 	}
-	if flags&os.O_APPEND != 0 {
-		return 0
+	return flags&os.O_APPEND != 0
+}
+
+// MoverTo runs before a process opens a file to write. It returns that, or zero unless it has so gone on from all its files.
+func (j *Judge) MoverTo(p Process, name string, flags int) Process {
+	if !mayTell(name, flags) {
+		return p
 	}
-	return p
+	for h := range j.core.Awaited() {
+		if h.Use.MayTell {
+			h.Use.MovedOn(finished.ID(p))
+			h.Use.MovedOn(finished.ID(j.Program(p).Parent()))
+		}
+	}
+	return 0
 }
 
 // Mislead hears that a read or another call of a process has failed through the fault of this device.
