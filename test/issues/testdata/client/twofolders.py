@@ -1,4 +1,4 @@
-"""Shared by breaker5's scripts: more folders, and a program that stays running."""
+"""More folders, and a program that stays running."""
 from field import *
 
 

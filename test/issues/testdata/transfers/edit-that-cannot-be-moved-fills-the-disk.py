@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A laptop with a crowded disk appends 72 MiB to a file of 96, in pages that have the sum of a page of zeros (row 2). Nothing fails.
+"""A laptop with a crowded disk appends 72 MiB to a file of 96, in pages that have the sum of a page of zeros. Nothing fails.
 
 The disk has 230 MiB, so a save of 5 MiB must still fit, and both must reach the colleague.
 CONTROL=1: each page's checksum is stored big-endian instead.

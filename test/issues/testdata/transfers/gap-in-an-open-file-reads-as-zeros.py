@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A table's pages each have the sum of a page of zeros (row 2), and one is unused and all zeros. A program has it open, and the unused page is read.
+"""A table's pages each have the sum of a page of zeros, and one is unused and all zeros. A program has it open, and the unused page is read.
 Beneath the mount its stored copy is cut short. The last page is read, and its repair leaves a gap. Then one page beside the unused one is changed.
 
 The colleague must get the file with only that change. CONTROL=1: each page's checksum is stored big-endian instead.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A file's pages each have the sum of a page of zeros (row 2). Beneath the laptop's mount, its stored copy is cut short
+"""A file's pages each have the sum of a page of zeros. Beneath the laptop's mount, its stored copy is cut short
 (HOW=cut), emptied (HOW=emptied) or deleted (HOW=deleted). A program reads the file's last page, which is repaired, and the repair
 leaves a gap before it. Then another changes one page in the second block.
 

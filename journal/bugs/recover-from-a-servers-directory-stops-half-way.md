@@ -1,0 +1,7 @@
+# Recover from a servers directory stops half way
+
+- **Case:** docs/administrators.md says that `cluster recover` works from a metadata server's directory. It restarts the control group, is refused its next call, and leaves every shard stopped, each time it is run.
+- **Found by:** A tester (a model), on the real programs. It repeats, and passes without its trigger.
+- **Cause,** from reading: `cluster/recover.go`. **Lead:** Allow that role the note, and say who must run `decisions repeat`.
+- **Fix:** Open. None has been tried.
+- **Marked test:** `issues/failing-restores/recover-from-a-servers-directory-stops-half-way`.

@@ -1,0 +1,7 @@
+# Revocation in mid upgrade is kept nowhere
+
+- **Case:** A device is revoked with the new program while one metadata server is still of the fifth release. docs/backup.md says that such decisions are in their administrators' directories. It is in none, nothing warns, and no later backup copies it, so a restore lets the device back. Needs $VOUCH_V5.
+- **Found by:** A tester (a model), on the real programs. It repeats, and passes without its trigger.
+- **Cause,** from reading: `meta/control/decisions.go` and `meta/decisions.go` log nothing, in silence. `decisions list` likewise lacked a `drop-history` of that time.
+- **Fix:** Open. None has been tried.
+- **Marked test:** `issues/revocations-come-back/revocation-in-mid-upgrade-is-kept-nowhere`.
