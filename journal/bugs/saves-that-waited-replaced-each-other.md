@@ -12,13 +12,17 @@
 | A save by rename of a held file, at the next | Only edits in place counted as saves on a held draft |
 
 **Fix.** A save that is replaced while its new file waits is kept outside the queue, with its turn (`device/postponed`). If a file leaves under that name, those go first.
-The rules are asked about every path that each has had. A file that is still being saved after 2 s leaves, or after 5 s if its job might be rewriting a secret.
+The rules are asked about every path that each has had. None is kept of a file that was ignored, or that a reader of an ignored file wrote.
+Unless the wait is for rules, only fsynced saves are kept. After 2 s they give up their turns, and are bounded at 1,024 or 256 MiB.
 A held draft counts as a save if it is held only for what it was made from, or if it was fsynced and closed.
 
 | Option | Why not |
 |---|---|
 | Send the earlier save as the next arrives | `grep -v X .env > new; echo X=1 >> new; mv new .env` would publish the secret, and every file built in steps its temporary name |
 | Queue it, and keep it from being sent | Every path that offers an op would have to know |
+| Send a file that is still being saved after 2 s | The first version did. A tester's `report.csv.tmp`, appended to for 3 s, became 1,209 revisions, and a `mktemp` file left before it became `.env` |
+| Keep every fsynced save | The first version did. `dd if=.env of=work conv=fsync; rm work; echo done > work` made the secret revision 1 |
+| Keep saves only while rules are awaited | 7 of 60 seeds of the crossed test then lost fsynced saves |
 | Quarantine it | Ordinary work would need a person |
 
 ## Every place that drops finished bytes
@@ -33,6 +37,9 @@ A held draft counts as a save if it is held only for what it was made from, or i
 | A refusal, damage, `discard` | Nothing: those go to quarantine |
 | A purge, `quarantine drop` | A person's order, [by id](quarantine-knew-folders-by-name.md) |
 | Deleting or ignoring a file that has never left | A person's order. So go the steps of a temporary file that is renamed |
+
+**Open.** A new file with a temporary-looking name does not leave while its saves go on. Markers and `wait` pass it, and saves that were not fsynced, or were deleted, are in no revision.
+`TestANewFileThatIsSavedAgainAndAgainLeavesWithEverySaveAheadOfItsMarker` and `TestWaitCoversANewFileThatIsSavedAgainAndAgain` are marked.
 
 **Cost.** A busy new file holds up its folder once, for 2 s. A temporary file that is deleted keeps its room for up to 2 s more. Deleting a copy of a held file leaves an item in quarantine.
 A tester filled a disk that way, so those that were never fsynced now stop at 256 MiB (`TestOnlyFsyncedCopiesOfAHeldFileAreKeptWithoutBound`).

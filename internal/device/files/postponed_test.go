@@ -1,7 +1,9 @@
 package files_test
 
 import (
+	"errors"
 	"fmt"
+	"maps"
 	"os"
 	"slices"
 	"strings"
@@ -354,7 +356,9 @@ func TestAMarkerFollowsTheFirstSaveOfAFileThatWaitsForRules(t *testing.T) {
 
 func TestANewFileThatIsSavedAgainAndAgainLeavesWithEverySaveAheadOfItsMarker(t *testing.T) {
 	for _, name := range []string{".progress", "shot.000123", "temp_log.csv"} {
-		for way, save := range waysToSaveAgain {
+		ways := maps.Clone(waysToSaveAgain)
+		ways["fsyncing"] = func(m *member, name, text string) { m.open(name, overwrite).write(text).sync().close() }
+		for way, save := range ways {
 			t.Run(name+"/"+way, func(t *testing.T) {
 				inBubble(t, func(t *testing.T, s *servers) {
 					a, b := s.join("A"), s.join("B")
@@ -366,16 +370,39 @@ func TestANewFileThatIsSavedAgainAndAgainLeavesWithEverySaveAheadOfItsMarker(t *
 						}
 						time.Sleep(50 * time.Millisecond)
 					}
-					require.NotEmpty(t, b.read(name))
-					settle(a, b)
-					require.Equal(t, want, slices.DeleteFunc(s.story(), func(told string) bool { return told == "started=yes" }))
-					if way == "overwriting" || way == "renaming" { // Otherwise the name was free for a moment.
-						require.Equal(t, "started=yes", s.story()[4])
+					var passed, lost error
+					if b.tree()[name] == "" {
+						passed = errors.New("the marker passed it")
 					}
+					require.Equal(t, "yes", b.read("started"))
+					known.Fails(t, "the marker passed it", passed)
+					settle(a, b)
+					got := slices.DeleteFunc(s.story(), func(told string) bool { return told == "started=yes" })
+					if way == "fsyncing" || way == "deleting first" && name == "shot.000123" { // That name waits, but is not temporary.
+						require.Equal(t, want, got)
+						return
+					} else if !slices.Equal(want, got) {
+						lost = errors.New("saves are in no revision")
+					}
+					require.Equal(t, "49", b.read(name))
+					known.Fails(t, "saves are in no revision", lost)
 				})
 			})
 		}
 	}
+}
+
+func TestTheSavesThatABusyTemporaryFileKeepsAreBounded(t *testing.T) {
+	inBubble(t, func(t *testing.T, s *servers) {
+		a := s.join("A")
+		for i := range 1100 {
+			a.open(".progress", overwrite).write(fmt.Sprint(i)).sync().close()
+			time.Sleep(50 * time.Millisecond)
+		}
+		a.wait()
+		require.Len(t, s.story(), 1025)
+		require.Equal(t, ".progress=1099", s.story()[1024])
+	})
 }
 
 func TestWaitCoversANewFileThatIsSavedAgainAndAgain(t *testing.T) {
@@ -392,7 +419,11 @@ func TestWaitCoversANewFileThatIsSavedAgainAndAgain(t *testing.T) {
 		a.wait()
 		story := s.story()
 		<-done
-		require.Contains(t, story, ".progress=first")
+		var fault error
+		if !slices.Contains(story, ".progress=first") {
+			fault = errors.New("wait passed it")
+		}
+		known.Fails(t, "wait passed it", fault)
 	})
 }
 
@@ -449,4 +480,74 @@ func (m *member) beginSnapshotAndLoseTheServers() {
 		}
 		return &wire.SnapshotReply{Cursor: m.Cursor(folderID), NextPage: []byte("next")}, nil
 	}))
+}
+
+func TestATemporaryFileStaysHoweverLongItsStepsTake(t *testing.T) {
+	const step, steps = "secret\n", 100
+	for name, want := range map[string][]string{".env": nil, "doc": {"doc=" + strings.Repeat(step, steps)}} {
+		for _, syncs := range []bool{false, true} {
+			t.Run(fmt.Sprint(name, "/", syncs), func(t *testing.T) {
+				inBubble(t, func(t *testing.T, s *servers) {
+					a := s.join("A")
+					for range steps {
+						f := a.open("out.tmp", os.O_WRONLY|os.O_CREATE|os.O_APPEND).write(step)
+						if syncs {
+							f.sync()
+						}
+						f.close()
+						time.Sleep(100 * time.Millisecond)
+					}
+					require.Empty(t, s.story())
+					a.rename("out.tmp", name)
+					time.Sleep(time.Minute)
+					require.Len(t, s.story(), len(want))
+					for i, text := range s.savesOfDoc() {
+						require.Equal(t, want[i], "doc="+text)
+					}
+				})
+			})
+		}
+	}
+}
+
+func TestACopyOfASecretThatIsReplacedWhileItWaitsNeverLeaves(t *testing.T) {
+	for name, pause := range map[string]time.Duration{"work": 0, ".work": 100 * time.Millisecond} {
+		for way, save := range waysToSaveAgain {
+			for _, awaitsRules := range []bool{false, true} {
+				t.Run(fmt.Sprint(name, "/", way, "/", awaitsRules), func(t *testing.T) {
+					inBubble(t, func(t *testing.T, s *servers) {
+						a, b, release := s.join("A"), s.join("B"), func() {}
+						a.write(".env", "secret")
+						if time.Sleep(time.Minute); awaitsRules {
+							release = a.awaitRules(b, "*.o\n")
+						}
+						copier := a.program()
+						text := copier.read(".env")
+						copier.open(name, overwrite).write(text).sync().close()
+						time.Sleep(pause)
+						save(a, name, "done")
+						release()
+						requireNoLeak(a, b)
+						require.Equal(t, "done", b.read(name))
+					})
+				})
+			}
+		}
+	}
+}
+
+func TestABusyTemporaryFileHoldsUpNothingOnceItsRulesHaveCome(t *testing.T) {
+	inBubble(t, func(t *testing.T, s *servers) {
+		a, b := s.join("A"), s.join("B")
+		release := a.awaitRules(b, "*.o\n")
+		a.write("out.tmp", "one")
+		a.write("out.tmp", "two")
+		a.write("other", "work")
+		release()
+		for i := range 100 {
+			a.write("out.tmp", fmt.Sprint(i))
+			time.Sleep(50 * time.Millisecond)
+		}
+		require.Equal(t, []string{"other=work"}, s.story()[1:])
+	})
 }

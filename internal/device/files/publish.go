@@ -71,7 +71,7 @@ func (c *Core) tryToPublish(e *file, force bool) (waits bool) {
 			wait = max(wait, timings.Temporary)
 		}
 	}
-	if !force && !c.postponed.IsOverdue(e.view()) && (c.awaitsItsJob(e) || c.copySettles(e) || wait > 0 && !c.hasSettled(e.key, wait)) {
+	if !force && (c.awaitsItsJob(e) || c.copySettles(e) || wait > 0 && !c.hasSettled(e.key, wait)) {
 		return true
 	}
 	delete(c.due, e.key)

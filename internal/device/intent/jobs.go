@@ -24,11 +24,12 @@ const maxProvisional = 1 << 17
 
 type jobs struct {
 	provisional *simplelru.LRU[uint64, *settle.Change] // By inode.
+	rewritten   *simplelru.LRU[uint64, struct{}]       // Likewise. It outlasts the wait.
 	copiers     finished.Copiers[tree.Key]
 }
 
 func newJobs() jobs {
-	return jobs{newLRU[uint64, *settle.Change](maxProvisional), finished.NewCopiers[tree.Key]()}
+	return jobs{newLRU[uint64, *settle.Change](maxProvisional), newLRU[uint64, struct{}](maxProvisional), finished.NewCopiers[tree.Key]()}
 }
 
 func (j *Judge) await(inode uint64, step settle.Step, job seen.Lineage) {
@@ -49,6 +50,7 @@ func (j *Judge) AwaitJob(e tree.File, w *Draft, isDatabase bool) bool {
 	case w.Author != nil && isDatabase && !w.InPlace && (isCopier || hasEnded(writer)):
 		j.await(e.Ino(), settle.Unpack, w.Author.Lineage())
 	case e.Agreed == nil && w.Author != nil && slices.ContainsFunc(w.writers, rewrites):
+		j.rewritten.Add(e.Ino(), struct{}{})
 		j.await(e.Ino(), settle.Rewrite, w.Author.Lineage())
 	case e.Agreed == nil && isCopier && !hasEnded(writer):
 		j.await(e.Ino(), settle.Unpack, seen.Alone(writer))
@@ -68,10 +70,16 @@ func (j *Judge) StepOfEmpty(e tree.File, w *Draft) settle.Step {
 
 // AwaitRules runs as a move frees an ignored file. If it keeps its name, the rules that kept it may be moved next.
 func (j *Judge) AwaitRules(p Process, e tree.File, to *wire.Place) {
+	if !j.rules.IsUndecided(e.Key) {
+		j.rewritten.Add(e.Ino(), struct{}{})
+	}
 	if bytes.Equal(to.Name, e.Place.Name) && j.rules.MayFollow(e) {
 		j.await(e.Ino(), settle.Rewrite, j.Program(p).Lineage())
 	}
 }
+
+// MayHoldIgnored reports a new file that was an ignored one, or was written by a reader of one.
+func (j *Judge) MayHoldIgnored(e tree.File) bool { return j.rewritten.Contains(e.Ino()) }
 
 // AwaitedJob returns what a file's save waits for, or nil.
 func (j *Judge) AwaitedJob(e tree.File) *settle.Change {

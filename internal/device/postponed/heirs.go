@@ -124,11 +124,7 @@ func (p *Saves) HoldsUp(f *tree.Folder, position uint64) bool {
 	return slices.ContainsFunc(p.Turns(f), func(turn uint64) bool { return turn <= position })
 }
 
-// IsOverdue reports a file that has been saved again and again for longer than the steps of one save take.
-func (p *Saves) IsOverdue(e tree.File) bool {
-	return e.Agreed == nil && e.Saved.GetContent().GetSize() > 0 && goOn(p.of(e))
-}
-
+// goOn reports saves that span longer than the steps of one save take.
 func goOn(saves []*save) bool {
 	if len(saves) == 0 {
 		return false

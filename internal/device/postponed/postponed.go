@@ -8,7 +8,6 @@ package postponed
 
 import (
 	"slices"
-	"strings"
 	"sync/atomic"
 	"time"
 
@@ -21,7 +20,6 @@ import (
 	"vouch/internal/device/rounds"
 	"vouch/internal/device/rulebook"
 	"vouch/internal/device/settle"
-	"vouch/internal/device/sharing"
 	"vouch/internal/device/timings"
 	"vouch/internal/device/tree"
 	"vouch/internal/wire"
@@ -100,13 +98,39 @@ func (p *Saves) Keep(e tree.File, at *wire.Place) {
 	} else if e.Saved.Doubt.GetReason() != "" && !e.Unsent.Synced {
 		return // Its program did not finish it.
 	}
+	turn, isKept := p.admit(e, at)
+	if !isKept || p.cfg.Intent.MayHoldIgnored(e) {
+		return
+	}
 	job, name := p.cfg.Intent.AwaitedJob(e), string(at.Name)
 	temporary := settle.IsTemporary(name) || p.cfg.Intent.HasUniqueName(e)
-	s := p.keep(e.Key, e.Saved, at, e.Turn, &entry.Postponed{
+	s := p.keep(e.Key, e.Saved, at, turn, &entry.Postponed{
 		Temporary: temporary,
 		Step:      job != nil && !e.Unsent.Synced && p.cfg.Stopwatch().Sub(job.Made) < timings.Unpacking,
 	})
-	s.scratch = temporary && (!e.Unsent.Synced || sharing.IsWorkingName(name, false) || sharing.Original(name) != "" || strings.Contains(name, ".lock"))
+	s.scratch = temporary
+}
+
+// A file waits for as long as its saves go on, so those that it keeps must not fill the disk.
+const (
+	maxKept     = 256 << 20
+	minSaveCost = 256 << 10
+)
+
+// admit takes every save that waits for rules. Any other may be a mere step unless it was fsynced, and holds up its folder only briefly.
+func (p *Saves) admit(e tree.File, at *wire.Place) (turn uint64, isKept bool) {
+	if e.Ignored {
+		return e.Turn, true
+	}
+	turn, earlier, used := e.Turn, p.near(e, at), uint64(0)
+	if len(earlier) > 0 && time.Since(earlier[0].kept) >= timings.Scripted {
+		turn = 0
+		for _, s := range earlier {
+			p.giveUpTurn(s)
+			used += max(s.Queued.Op.Content.GetSize(), minSaveCost)
+		}
+	}
+	return turn, e.Unsent.Synced && used < maxKept
 }
 
 // TakeBack takes a new file's ops, which are about to be dropped for a rule. It keeps the saves since the last name that the rule matches.
