@@ -20,6 +20,9 @@ Keeping a whole folder whose position is lost would have been simpler, and would
 My first version took a shared position as proof of every file. A tester lost a block that a backup had lacked. The same tester had a wiped laptop repeat, after a later restore,
 the deletion of a file whose copy it had wiped. So a wipe that finds nothing lost now forgets the device's acknowledged work.
 
+My second called a block missing unless two copies answered. With two of five block servers down, a tester's stolen laptop kept 8 of 31 synced files for good.
+While a server is down, one good copy is now enough, and with none the wipe asks again (`TestWhatIsSaidOfABlockWithFewCopiesInReach`).
+
 **Cost.** One question for each 1,024 blocks. A wipe waits for servers that are down, or of the sixth release, and its report says so.
 
 **Tests.** `TestAWipeKeepsJustWhatTheServersLostAndTheFoundDeviceSendsIt`, `TestAWipeWaitsForItsProofAndThenKeepsNothingThatAnOrderDropped`,

@@ -28,6 +28,8 @@ type inquiry struct {
 	// likelyNew lets two servers call a block missing: new content must not cost a call to every one.
 	likelyNew bool
 	keep      bool
+	// final is for an answer that is not asked for again, so a server that is down must not make a block missing.
+	final bool
 }
 
 // Confirm has two servers read each block again and stamp it with epoch. It
@@ -47,6 +49,12 @@ func (c *Client) Present(ctx context.Context, folder, epoch uint64, hashes []wir
 // Sound is Present with an epoch of zero, but has the servers read each block. They then mend the bad copies that they meet.
 func (c *Client) Sound(ctx context.Context, folder uint64, hashes []wire.Hash) (missing []wire.Hash, err error) {
 	return c.probe(ctx, folder, hashes, inquiry{depth: wire.ProbeRequest_REREAD})
+}
+
+// Gone is Present with an epoch of zero, for a caller that asks only once. While a server is down,
+// one good copy is enough, and with none the error is ErrUnavailable.
+func (c *Client) Gone(ctx context.Context, folder uint64, hashes []wire.Hash) (missing []wire.Hash, err error) {
+	return c.probe(ctx, folder, hashes, inquiry{final: true})
 }
 
 // Inherited is Present for blocks that a retained revision names, and which so need no stamp.
@@ -92,11 +100,12 @@ func (c *Client) probeRound(ctx context.Context, folder uint64, hashes []wire.Ha
 		each = smallBatchBytes / 16 // Reading takes time, so calls are kept short.
 	}
 	p := &poll{ballots: make([]ballot, len(hashes)), zoned: layout.Zoned() && how.epoch != 0}
-	keys := make([]wire.BlockKey, len(hashes))
+	keys, servers := make([]wire.BlockKey, len(hashes)), make([]int, len(hashes))
 	for i, hash := range hashes {
 		keys[i] = wire.BlockKey{Folder: folder, Hash: hash}
 		c.flights.await(ctx, keys[i])
 		p.ballots[i] = ballot{unasked: c.rank(layout.Order(placement.PartitionOf(hash))), weight: each}
+		servers[i] = len(p.ballots[i].unasked)
 	}
 	p.hopeless = func(b *ballot) bool { return how.settles(b, p.overdue) }
 	ask := func(q *question) (*link, sender) {
@@ -110,9 +119,9 @@ func (c *Client) probeRound(ctx context.Context, folder uint64, hashes []wire.Ha
 	}
 	var single []wire.Hash
 	for i, b := range p.ballots {
-		switch {
-		case p.confirmed(&b):
-		case b.answers() < placement.Quorum:
+		switch mayBeElsewhere := how.final && b.answers() < servers[i]; {
+		case p.confirmed(&b), mayBeElsewhere && b.good > 0:
+		case b.answers() < placement.Quorum, mayBeElsewhere:
 			return nil, unavailable(p.failure)
 		case b.good == 0 || how.epoch == 0:
 			missing = append(missing, hashes[i])

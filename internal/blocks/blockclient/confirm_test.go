@@ -80,6 +80,9 @@ func TestWhatIsSaidOfABlockWithFewCopiesInReach(t *testing.T) {
 	const found, missing, unknown = "found", "missing", "unknown"
 	calls := map[string]func(*Client, context.Context, uint64, uint64, []wire.Hash) ([]wire.Hash, error){
 		"Inherited": (*Client).Inherited, "Present": (*Client).Present, "Confirm": (*Client).Confirm, "Secure": (*Client).Secure,
+		"Gone": func(c *Client, ctx context.Context, folder, _ uint64, hashes []wire.Hash) ([]wire.Hash, error) {
+			return c.Gone(ctx, folder, hashes)
+		},
 	}
 	for _, c := range []struct {
 		call, states string
@@ -94,6 +97,11 @@ func TestWhatIsSaidOfABlockWithFewCopiesInReach(t *testing.T) {
 		{"Inherited", "gxxx", 5, unknown, false},
 		{"Present", "ggaa", 5, found, true},
 		{"Present", "gxaa", 0, missing, false},
+		{"Gone", "ggxa", 0, found, false},
+		{"Gone", "gxxaa", 0, found, false},
+		{"Gone", "xxaaa", 0, unknown, false},
+		{"Gone", "gaaa", 0, missing, false},
+		{"Gone", "aaaa", 0, missing, false},
 		{"Confirm", "gxa", 5, found, true},
 		{"Confirm", "aazz", 5, missing, false},
 		{"Secure", "aaaaag", 5, found, true},

@@ -36,7 +36,7 @@ func Prove(ctx context.Context, meta *metaclient.Client, blocks *blockclient.Cli
 				users[hash] = append(users[hash], revision.File)
 			}
 		}
-		missing, err := blocks.Present(ctx, claim.Folder, 0, slices.Collect(maps.Keys(users)))
+		missing, err := blocks.Gone(ctx, claim.Folder, slices.Collect(maps.Keys(users)))
 		if err != nil {
 			return nil, err
 		}
