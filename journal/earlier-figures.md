@@ -69,3 +69,16 @@ The checker of `aaee897` asked only for news of a revision, its light devices ha
 | Up to 4 KiB | 35 | 99 | 59 |
 | Up to 64 KiB | 40 | 116 | 105 |
 | Up to 1 MiB | 79 | 530 | 463 |
+
+## The sixth release against the fifth
+
+Three runs each of `vouch-sim bench pair many mixed large`, taking turns on a 32-core AMD EPYC.
+
+| Work | `b510e50f` | `b37c401b` |
+|---|---|---|
+| 16 KiB save, 2 devices, p50 / p99 ms | 9.7 / 15.9, 10.5 / 18.6, 10.5 / 14.8 | 10.1 / 15.2, 10.0 / 16.3, 10.2 / 12.5 |
+| 10,000 files of 4 KiB, s | 15.8, 15.7, 15.3 | 12.5, 12.7, 12.2 |
+| Mixed saves, p50 / p99 ms | 17.5 / 188, 17.7 / 164, 17.7 / 177 | 15.9 / 175, 15.8 / 174, 15.6 / 176 |
+| The same, flat out, saves a second | 882, 1,047, 1,020 | 1,107, 1,049, 1,154 |
+| 1 GiB, first write to readable, s | 4.36, 1.88, 1.78 | 1.93, 1.89, 1.65 |
+| The machine's processor time for all of that, s | 396, 357, 365 | 299, 310, 288 |

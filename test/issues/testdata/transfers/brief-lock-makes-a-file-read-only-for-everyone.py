@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """A program opens a file while a colleague has its lock, and saves after the lock has ended. The mode that only showed the lock syncs, for good.
 
-It confirms a half of A127. CONTROL=1 ends the lock before the program starts.
+CONTROL=1 ends the lock before the program starts.
 """
 import sys
 from pathlib import Path
