@@ -24,6 +24,7 @@ late the journal is, and also if it never comes. That look runs apart from the w
 **Cost.** `cp db .; vouch wait` in a script takes 9 s, and not 1 s. The client reads 512 bytes of files outside the folder.
 
 **Still open.** A journal over 9 s late, if the writer does not itself have the source open (`tar`, `rsync`, a download), or is hidden. Nothing on this device then tells the copy from a whole one.
+That test failed again at a load near 300, with 21 of 22 databases held, and then passed 40 of 40. Which one left was not recorded; the test now says.
 A late write-ahead log is not looked for: copies of live databases would all be held, and lack only commits.
 
 **Test.** `TestADatabaseThatIsCopiedInMidTransactionWaitsForItsJournalHoweverLate`, `TestACopiedDatabaseWaitsForTheNextStepsOfItsScript`, and `TestACopiedDatabaseLeavesIfItsJournalComesLate` for what is open.

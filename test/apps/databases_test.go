@@ -100,7 +100,7 @@ func TestADatabaseIsNeverPartedFromItsJournalOnTheWayIn(t *testing.T) {
 	bed.Shutdown(a.Name)
 	bed.Restart(a.Name)
 	bed.Sync()
-	require.Equal(t, len(names), a.Status().Held)
+	require.Equal(t, len(names), a.Status().Held, a.Status().Problems)
 	said := a.Run("wait").Stderr
 	for _, name := range names {
 		require.NoFileExists(t, b.Path(name+"/db"))
