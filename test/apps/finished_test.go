@@ -15,6 +15,7 @@ import (
 
 	"vouch/internal/device/process"
 	"vouch/internal/testbed"
+	"vouch/internal/testbed/known"
 )
 
 const goodText = "the whole good file, as everybody has it\n"
@@ -22,6 +23,7 @@ const goodText = "the whole good file, as everybody has it\n"
 // ending is a script that writes the file $f, which starts as goodText, or is new if the name says so.
 // Its w is testdata/writer.py.
 type ending struct {
+	races  bool // Before Linux 6.9 its half sometimes leaves, which is a known issue.
 	script string
 	// synced is what the other device must get. Otherwise it keeps what it had, and kept is held in place or, if torn, in quarantine.
 	synced, kept string
@@ -232,7 +234,7 @@ func TestOnlyWhatAProgramEndedOnPurposeSyncs(t *testing.T) {
 				a.Wait()
 				a.Mount = fmt.Sprintf("/proc/%d/root%s", bed.PID("dev1"), a.Mount)
 			}
-			playEndings(t, bed, a, b, tools, client.lacks)
+			playEndings(t, bed, a, b, tools, client.lacks, slices.Contains(client.under, connectorKernel))
 		})
 	}
 }
@@ -267,7 +269,7 @@ func (e ending) applies(lacks sight) bool {
 	return e.needs&lacks == 0
 }
 
-func playEndings(t *testing.T, bed *testbed.Bed, a, b testbed.Device, tools string, lacks sight) {
+func playEndings(t *testing.T, bed *testbed.Bed, a, b testbed.Device, tools string, lacks sight, isOldKernel bool) {
 	t.Helper()
 	names := slices.DeleteFunc(slices.Sorted(maps.Keys(endings)), func(name string) bool { return !endings[name].applies(lacks) })
 	for i, name := range names {
@@ -293,6 +295,9 @@ func playEndings(t *testing.T, bed *testbed.Bed, a, b testbed.Device, tools stri
 		switch {
 		case e.synced != "":
 			assert.Equal(t, e.synced, there[file], name)
+			continue
+		case e.races && isOldKernel && there[file] == e.kept:
+			known.Races(t, "its half left", fmt.Errorf("%s: its half left", name))
 			continue
 		case strings.HasPrefix(name, "new:"):
 			assert.NotContains(t, there, file, name)

@@ -71,7 +71,9 @@ func TestALoginLiftsNoOrderAndTakesNoOtherDevicesPlace(t *testing.T) {
 	s.requireRefusal(old, "ana", "another machine")
 	s.requireLogin(next, "ana")
 
-	s.RunAdmin("device", "revoke", name, "--wipe").OK()
+	s.RunAdmin("device", "revoke", name).OK()
 	s.requireRefusal(old, "ana", "another machine")
+	s.RunAdmin("device", "revoke", name, "--wipe").OK()
+	s.requireRefusal(old, "ana", "ordered wiped")
 	s.requireRefusal(next, "ana", "ordered wiped")
 }
