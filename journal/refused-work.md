@@ -27,10 +27,6 @@ These are not taken yet, so main has their bugs:
 
 | Entry in its `journal/bugs` | Kind |
 |---|---|
-| `a-folder-is-absent-after-a-lost-state` | A new or emptied device calls names absent before the servers have listed them |
-| `an-open-missed-its-own-devices-save` | After an old disk, a save replaces its device's later one in silence |
-| `a-save-that-awaited-its-program-lost-its-turn` | Its second and third ways: a kill, and an accepted file |
-| `a-second-queued-save-hid-the-winner` | A colleague's save is late behind a slow queue |
 | `a-lost-save-waited-for-its-turn` | `EIO` until a lost save is given up. With its fix, `TestAStaleIndexDoesNotTakeASentSave…` failed once, probably because a commit became an upload |
 | `an-old-disk-offered-a-conflict-copy` | After an old disk, an editor replaces a conflict copy that it never read |
 | `a-reader-of-a-draft-knew-the-save-beneath` | A second conflict copy, patched on the wrong base |

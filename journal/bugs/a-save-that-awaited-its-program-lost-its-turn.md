@@ -1,7 +1,5 @@
 # A save that awaited its program lost its turn
 
-Only the first of the three fixes below is on main. The others and their tests are in [the refused work](../refused-work.md).
-
 - **Who found it:** the independent check, with the seeds 9432, 9444 and 9458: a save entered the log after a later one of its device, twice as a conflict copy.
   Their records were not kept, and the seeds passed when played again. So these are causes with those symptoms, and not proven to be theirs.
 - **How it was traced:** a seeded model of the check's programs, whose saves overlap a call at a time and whose writers stay alive. It failed 18 of 1,000 seeds.

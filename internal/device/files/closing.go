@@ -154,7 +154,7 @@ func (c *Core) noteRelease(h *handle, verdict finished.Verdict) bool {
 		return false
 	}
 	c.intent.Weigh(&h.Handle, verdict)
-	if w.turn = h.turn; w.Recovery == entry.Recovery_JOURNALED && !n.openForWriting() {
+	if w.Turn = h.turn; w.Recovery == entry.Recovery_JOURNALED && !n.openForWriting() {
 		w.NoteLeft(c.journalOf(n, database.Directory.Journal))
 		c.saveWork(n)
 	}

@@ -22,9 +22,9 @@ func isComing(e *file) bool { return e.exists() && e.Saved.GetComing() }
 // Connected reports what SetConnected was last told.
 func (c *Core) Connected() bool { return c.connected.Load() }
 
-// isOffline reports whether a folder can take in no bytes for now. A rebuild takes every file to be on demand.
+// isOffline reports whether a folder can take in no bytes for now. A rebuild takes every file to be on demand, and a first list shows every name.
 func (c *Core) isOffline(f *folder) bool {
-	return !f.Rebuilding && (!c.connected.Load() || !f.Member || !c.takesArrivals(f))
+	return !f.Rebuilding && !f.Unlisted && (!c.connected.Load() || !f.Member || !c.takesArrivals(f))
 }
 
 // isOutOfOrder reports whether a folder, which may be nil, could show a change without an earlier one.

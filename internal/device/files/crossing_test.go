@@ -35,6 +35,7 @@ func TestWhatARenameWouldKeepStaysInAMoveToAnotherFolder(t *testing.T) {
 				{Folder: &wire.Folder{Id: folderID, Name: "shared"}, Permission: wire.Permission_WRITE},
 				{Folder: &wire.Folder{Id: folderID + 1, Name: "other"}, Permission: wire.Permission_WRITE},
 			})
+			require.NoError(t, a.LearnSnapshot(folderID+1, func([]byte) (*wire.SnapshotReply, error) { return new(wire.SnapshotReply), nil }))
 			there := func(name string) string { return path.Join("../other", name[len(top)-len(path.Base(top)):]) }
 			require.ErrorIs(t, a.tryRename(top, there(top), files.NoReplace), syscall.EXDEV)
 			for _, name := range slices.Sorted(maps.Keys(stays)) {

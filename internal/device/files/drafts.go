@@ -18,8 +18,7 @@ import (
 type work struct {
 	intent.Draft
 	draft    *content.Draft
-	baseSize int64  // Changes below this alter saved bytes.
-	turn     uint64 // That of the last handle to end, if its programs' fate was awaited.
+	baseSize int64 // Changes below this alter saved bytes.
 	// lacksJournal is the copy of a database that was in mid-transaction.
 	lacksJournal bool
 	// rewound is a draft as a crash left it. It may have gone further, and been sent under its op id.
@@ -140,6 +139,7 @@ func (c *Core) workFor(n *node, p Process, h *handle, change edit) (*work, error
 		note(&w.InPlace, true)
 	}
 	note(&w.Closed, false)
+	record, w.Turn = record || w.Turn != 0, 0
 	if w.Held != "" && !n.beingWritten() {
 		w.Sittings, record = w.Sittings+1, true
 	}

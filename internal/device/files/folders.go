@@ -151,7 +151,7 @@ func (c *Core) SetFolders(grants []*wire.Grant) {
 			c.restores.Welcome(f.shared(), restored, recoveries)
 		}
 	}
-	c.welcomed = true
+	c.noteWelcome()
 	c.retryDeferred()
 	c.attend.raise()
 }
@@ -182,7 +182,7 @@ func (c *Core) addFolder(id uint64, name string) {
 	_, err := c.cfg.Disk.Lstat(path.Join(mirror.Dir, name))
 	found := err == nil && c.folderNamed(name) == nil && !c.mirror.IsLeaving(name)
 	c.freeFolderName(name)
-	f := c.newFolder(&entry.Folder{Id: id, Name: name, AddedNs: c.now()}, uint64(len(c.all)))
+	f := c.newFolder(&entry.Folder{Id: id, Name: name, AddedNs: c.now(), Unlisted: true}, uint64(len(c.all)))
 	f.Rebuilding, f.queue = found || c.inDoubt(), c.outbox.AddFolder(f.Folder)
 	c.rules.Recall(f.shared())
 	if c.stopped.Recall(f.shared()); found {

@@ -270,6 +270,9 @@ func (c *Core) install(e *file, stored *entry.Stored) {
 	origin := c.intent.Arriving(e.view(), stored)
 	stored.Foreign, stored.BuiltOn, stored.ArrivedNs = origin.Foreign, origin.BuiltOn, origin.ArrivedNs
 	e.Saved, e.Agreed = stored, &entry.Agreed{Parent: revision.Id, Place: e.Place}
+	if e.folder.Unlisted { // This index cannot say what the name had before, so the file never goes back to that.
+		order.NoteOpened(e.Entry, stored)
+	}
 	c.save(e)
 }
 

@@ -207,7 +207,7 @@ func (c *Core) LearnSnapshot(id uint64, pages func(page []byte) (*wire.SnapshotR
 		return err
 	}
 	c.locked(func() {
-		f.Cursor, f.Forks, f.Taking, f.RolledBack = cursor, first.Forks, nil, false
+		f.Cursor, f.Forks, f.Taking, f.RolledBack, f.Unlisted = cursor, first.Forks, nil, false, false
 		c.saveFolder(f)
 		c.restores.Confirmed(f.shared())
 		if across.Diverged {

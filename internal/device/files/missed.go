@@ -113,8 +113,9 @@ func (c *Core) weighAgainstMoves(e *file, revision *wire.Revision) {
 	f := e.folder
 	if revision.Device == c.cfg.Device {
 		for _, o := range c.queued[e.key] {
+			isItsMove := o.Op.Verb == wire.Op_MOVE && o.Op.Place.EqualVT(revision.Place) && (f.Cursor == nil || !e.Remote.GetPlace().EqualVT(revision.Place))
 			// A snapshot does not say which came first.
-			o.logged = o.logged || (f.Cursor != nil || f.Rebuilding) && (bytes.Equal(o.Op.Id, revision.Id) || o.Op.Place.EqualVT(revision.Place))
+			o.logged = o.logged || (f.Cursor != nil || f.Rebuilding) && (bytes.Equal(o.Op.Id, revision.Id) || isItsMove)
 		}
 		return
 	}

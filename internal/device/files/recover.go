@@ -12,6 +12,7 @@ import (
 	"vouch/internal/device/held"
 	"vouch/internal/device/index"
 	"vouch/internal/device/intent"
+	"vouch/internal/device/order"
 	"vouch/internal/device/outbox"
 	"vouch/internal/device/patient"
 	"vouch/internal/device/verdict"
@@ -267,6 +268,7 @@ func (c *Core) recoverEntry(r *recovery, e *file) {
 		c.keepIfPrivate(e)
 	}
 	var kept []*entry.Stored
+	wasWhole := e.LastWhole() != nil
 	for _, stored := range e.Copies() {
 		if stored.Fresh {
 			c.reclaimVersion(r, c.nameOf(e), stored.Version, stored.Content)
@@ -287,11 +289,12 @@ func (c *Core) recoverEntry(r *recovery, e *file) {
 				t.Version.Rename(c.nameOf(e))
 			}
 		case stored.Fresh:
-			if c.noteGone(r, e, stored.Version); !c.keepsOnDemand(e, stored) {
+			if c.noteGone(r, e, stored.Version); c.keepsOnDemand(e, stored) {
+				c.space.NoteStarved()
+			} else if stored.Coming = len(kept) == 0 && !e.folder.Rebuilding && order.MayComeAgain(e.Entry, stored); !stored.Coming {
 				continue
 			}
 			stored.Body, stored.Record, stored.Partial, stored.Version, stored.Fresh = uint64(c.store.NewID()), nil, true, 0, false
-			c.space.NoteStarved()
 		default:
 			c.vouchForBody(r, stored)
 			stored.Version = 0
@@ -302,6 +305,9 @@ func (c *Core) recoverEntry(r *recovery, e *file) {
 		c.fallBack(e, kept)
 	} else if last >= 0 {
 		e.Earlier = kept[:last]
+	}
+	if wasWhole && isComing(e) && e.LastWhole() == nil { // It never goes back to having no name.
+		order.NoteOpened(e.Entry, e.Saved)
 	}
 	if e.Draft != nil {
 		c.claimDraft(r, e)

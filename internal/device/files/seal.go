@@ -85,6 +85,7 @@ func (c *Core) judge(n *node) bool {
 		return false
 	}
 	c.intent.Hold(n, reason)
+	w.Turn = 0 // It holds up nothing, and counts as saved when it is accepted.
 	c.saveWork(n)
 	c.review(func() { c.syncHeld(n, w) })
 	return false
@@ -138,7 +139,7 @@ func (c *Core) finishSave(n *node, version *content.Version) {
 		if w.Appended {
 			c.markDoubt(e, doubt.Resumed)
 		}
-		if c.setTurn(e, w.turn); stored.Content.GetSize() == 0 && !settle.IsTemporary(string(e.Place.Name)) {
+		if c.setTurn(e, w.Turn); stored.Content.GetSize() == 0 && !settle.IsTemporary(string(e.Place.Name)) {
 			c.noteStep(e, w.Author, settle.Evidence{Step: c.intent.StepOfEmpty(e.view(), &w.Draft)})
 		}
 	}

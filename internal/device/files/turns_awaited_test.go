@@ -57,3 +57,35 @@ func TestASaveKeepsItsTurnBesideAnotherUnderItsLostName(t *testing.T) {
 		})
 	}
 }
+
+func TestASyncedSaveKeepsItsTurnAcrossAKillBeforeItIsJudged(t *testing.T) {
+	inBubble(t, func(t *testing.T, s *servers) {
+		a := s.join("a")
+		a.write("data", "a long save")
+		a.wait()
+		a.disconnect()
+		a.write("input", "1")
+		f := a.lingering().open("data", overwrite).write("2")
+		require.NoError(t, a.SyncWrite(f.handle))
+		f.close()
+		a.open("marker", overwrite).write("3").sync().close()
+		a.kill()
+		a.comeBack()
+		require.Equal(t, []string{"1", "2", "3"}, s.contents())
+	})
+}
+
+func TestAnAcceptedFileFollowsWhatWasSavedWhileItWasHeld(t *testing.T) {
+	inBubble(t, func(t *testing.T, s *servers) {
+		a, program := shrink(t, s)
+		fates.Store(program.process, finished.Status{State: finished.Exited, Code: 1})
+		time.Sleep(time.Minute)
+		require.Equal(t, 1, a.Status().Held)
+		a.disconnect()
+		a.write("data", "meanwhile")
+		require.NoError(t, a.Accept("shared/doc"))
+		a.connect()
+		a.wait()
+		require.Equal(t, []string{"meanwhile", "short"}, s.contents())
+	})
+}

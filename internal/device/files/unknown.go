@@ -9,29 +9,44 @@ import (
 	"vouch/internal/wire"
 )
 
-// Between the loss of an index and catching up with the servers, a folder's names
-// are unknown. Applications wait for them while that may help, and then get an error.
+// Names are unknown until the servers have listed them to this index, and again from when that is doubted until it has caught up.
+// A new device is no exception, since one that has lost everything looks the same.
+// Applications wait for them while that may help, and then get an error.
 
 const (
 	// connectPatience is how long after its start a client counts as about to connect.
 	connectPatience = 5 * time.Second
+	// welcomePatience is the same after a folder is granted, which may be just before it counts as connected.
+	welcomePatience = time.Second
 	rebuildPatience = 30 * time.Second
+
+	welcomedTable table = '+' // Has a row once the servers have listed no folders to this index.
 )
 
-var errUnknown = fmt.Errorf("the index was lost, and only the servers know what is here: %w", syscall.EIO)
+var errUnknown = fmt.Errorf("only the servers know what is here: %w", syscall.EIO)
 
 // namesUnknown takes nil for the list of folders.
 func (c *Core) namesUnknown(f *folder) bool {
 	if f == nil {
-		return !c.welcomed && c.inDoubt()
+		return !c.welcomed && (c.inDoubt() || !c.wasEverWelcomed())
 	}
-	return f.Rebuilding && (f.Member || !c.welcomed) && !c.rebuilder.KnowsNames(f.shared())
+	return (f.Member || f.Rebuilding && !c.welcomed) && (f.Unlisted || f.Rebuilding && !c.rebuilder.KnowsNames(f.shared()))
+}
+
+func (c *Core) wasEverWelcomed() bool {
+	return len(c.all) > 0 || c.index.Get(welcomedTable.key()) != nil
+}
+
+func (c *Core) noteWelcome() {
+	if c.welcomed = true; !c.wasEverWelcomed() {
+		c.index.Put(welcomedTable.key(), present)
+	}
 }
 
 // awaitNames holds an application's call while the servers may soon say what a
 // folder holds, or it is being changed out of order. The core is locked, and is unlocked meanwhile.
 func (c *Core) awaitNames(f *folder) {
-	for c.ctx.Err() == nil && (c.namesUnknown(f) && c.mayHearSoon(c.rebuilder.LastProgress()) || c.isOutOfOrder(f)) {
+	for c.ctx.Err() == nil && (c.namesUnknown(f) && c.mayLearnSoon(f) || c.isOutOfOrder(f)) {
 		changed := c.nextChange()
 		c.unlock()
 		select {
@@ -40,6 +55,11 @@ func (c *Core) awaitNames(f *folder) {
 		}
 		c.mu.Lock()
 	}
+}
+
+func (c *Core) mayLearnSoon(f *folder) bool {
+	return c.mayHearSoon(c.rebuilder.LastProgress()) ||
+		f != nil && f.Unlisted && (c.mayHearSoon(time.Unix(0, f.AddedNs)) || time.Since(time.Unix(0, f.AddedNs)).Abs() < welcomePatience)
 }
 
 func (c *Core) mayHearSoon(since time.Time) bool {

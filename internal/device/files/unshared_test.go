@@ -356,20 +356,17 @@ func TestNewFilesWaitForTheFirstSnapshot(t *testing.T) {
 
 func TestAFileThatWaitsForRulesAndLosesItsNameIsJudgedByThem(t *testing.T) {
 	inBubble(t, func(t *testing.T, s *servers) {
-		b := s.join("b")
+		b, c := s.join("b"), s.join("c")
+		release := c.awaitRules(b, "*.o\n")
+		c.write("a.key", "secret")
+		c.write("report", "work")
 		b.write("a.key", "theirs")
 		b.write("report", "theirs")
 		b.wait()
 		b.write(rulesName, "*.key\n")
 		b.wait()
-		s.log[len(s.log)-1].Blocks = nil
-		c := s.join("c")
-		c.stop()
-		c.disk, c.emptyPages = faultdisk.New(faultdisk.Memory(), 1), 2
-		c.start()
-		c.connect()
-		c.write("a.key", "secret")
-		c.write("report", "work")
+		time.Sleep(time.Second)
+		release()
 		requireNoLeak(c, b)
 		require.Contains(t, contents(b.tree()), "work")
 		require.Equal(t, "theirs", c.read("a.key"))

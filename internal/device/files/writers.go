@@ -46,6 +46,9 @@ func (c *Core) postponeRelease(number Handle, h *handle) {
 		h.turn = c.nextTurn()
 		e.folder.queue.Waiting.Hold(h.turn)
 		e.folder.queue.Bar(h.turn)
+		if h.node.work.Turn = h.turn; h.node.work.Synced { // A crash would make it a save, so the turn must outlast one too.
+			c.saveWork(h.node)
+		}
 	}
 	if survey := h.node.work.Survey; survey.IsUnderWay() {
 		c.spawn(func() { survey.Shape() })

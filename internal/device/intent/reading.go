@@ -22,6 +22,7 @@ func (j *Judge) OpenToRead(h *Handle) (isWatched bool) {
 		f, _ := n.Names()
 		t := seen.Target{Path: j.pathOf(f, lost.Place), File: lost.Entry, Version: entry.VersionOf(lost.Saved)}
 		copy(t.Revision[:], lost.Parent)
+		j.noteMissed(j.core.Get(f.Key(lost.Entry)), t)
 		j.noteRead(program, n, lost.Place, t)
 	}
 	for _, e := range j.entriesOf(n) {
@@ -57,7 +58,16 @@ func (j *Judge) OpenEarlier(p Process, e tree.File, earlier *entry.Stored) {
 	if e.Exists() {
 		t := seen.Target{Path: j.pathOf(e.Folder, e.Place), File: e.ID, Version: entry.VersionOf(earlier)}
 		copy(t.Revision[:], earlier.Parent)
+		j.noteMissed(e, t)
 		j.Program(p).Read(t)
+	}
+}
+
+// noteMissed runs before a program is shown what a file no longer holds. Sync may have brought back
+// a save of this device's own, which is then as new to that program as a colleague's.
+func (j *Judge) noteMissed(e tree.File, shown seen.Target) {
+	if e.Exists() && e.Saved != nil && !e.Saved.Foreign && entry.SumOf(e.Saved.Content) != shown.Content {
+		j.CountAsTheirs(e)
 	}
 }
 

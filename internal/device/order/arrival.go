@@ -16,6 +16,11 @@ func MayGoBack(e *entry.Entry) bool {
 	return e.Saved.GetComing() && !e.LastKept().GetPartial() && e.OpenedNs == 0 && e.Draft == nil && e.Agreed != nil && !e.Vacated() && !e.AttributesUnsent
 }
 
+// MayComeAgain reports whether a copy whose bytes a crash took is a download that its name shows, with no work on top of it.
+func MayComeAgain(e *entry.Entry, gone *entry.Stored) bool {
+	return gone == e.Saved && gone.CtimeNs == 0 && e.Place != nil && e.Agreed != nil && e.Draft == nil && e.Unsent == nil && e.Link == 0 && !e.OnlyCopy
+}
+
 // NoteOpened hears that a program has opened a revision whose bytes had yet to come.
 func NoteOpened(e *entry.Entry, opened *entry.Stored) {
 	if whole := e.LastWhole(); whole == nil || whole.ArrivedNs < opened.ArrivedNs { // They may have come while the open waited.

@@ -92,6 +92,8 @@ func (r *Reporter) Folder(s *report.Status, f *tree.Folder) {
 		s.Add(f.Name, "this device is no longer a member. Its files stay here, read-only, with %d changes that were never sent; copy out what you need", unsent)
 	case !f.Writer && unsent > 0:
 		s.Add(f.Name, "this device may no longer write here. %d changes stay here unsent until it may again", unsent)
+	case f.Unlisted && !f.Rebuilding:
+		s.Add(f.Name, "the servers have yet to list this folder's files. Programs wait for that, and get I/O errors while the servers cannot be reached")
 	case r.core.NamesUnknown(f):
 		s.Add(f.Name, "the index was lost or out of date. Until the servers can be reached, this folder gives I/O errors. Its files are under %s", r.cfg.Disk.Path(mirror.Dir))
 	case f.Rebuilding:
