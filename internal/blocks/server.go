@@ -160,6 +160,7 @@ func (s *Server) runSession(ctx context.Context) (err error) {
 	current.users.Go(func() { s.reclaimMended(ctx, store) })
 	current.users.Go(func() { s.reclaimReserve(ctx, store) })
 	current.users.Go(func() { s.flush(ctx, store) })
+	current.users.Go(func() { s.watchDisk(ctx, store) })
 	current.users.Go(func() { s.reread(ctx, store) })
 	current.users.Go(func() { s.renewFilter(ctx, store) })
 	current.users.Go(func() { s.followMissing(ctx, current) })

@@ -62,6 +62,12 @@ func (s *Server) flush(ctx context.Context, store *pack.Store) {
 	s.every(ctx, flushEvery, "flushing the index", func() error { return store.Flush(ctx) })
 }
 
+func (s *Server) watchDisk(ctx context.Context, store *pack.Store) {
+	for clock.Sleep(ctx, time.Second) {
+		store.CheckPresent()
+	}
+}
+
 func (s *Server) renewFilter(ctx context.Context, store *pack.Store) {
 	s.every(ctx, flushEvery, "renewing the index's filter", func() error { return store.RenewFilter(ctx) })
 }

@@ -161,7 +161,9 @@ func (s *Store) commit(number int, records []record, wholePages bool) (err error
 	if number == smallLane {
 		w.padding.Follow(w.file, end, s.now())
 	}
-	err = w.file.Sync()
+	if err = w.file.Sync(); err == nil {
+		err = s.checkNamed(w)
+	}
 	if err == nil {
 		err = s.update(func(c *change) error { return c.index(w.id, records, end, records[len(records)-1].end()) })
 	}

@@ -99,6 +99,7 @@ func (s *Store) StartPut(blocks []Block, done func([]wire.CopyState, error)) {
 // check returns the state that each block will have, and the records that this takes.
 func (s *Store) check(blocks []Block) (states []wire.CopyState, records []record, err error) {
 	states = make([]wire.CopyState, len(blocks))
+	onDisk := backing{Store: s, lengths: map[uint32]int64{}}
 	for i, block := range blocks {
 		if !s.isSound(block) {
 			states[i] = wire.CopyState_BAD
@@ -107,6 +108,9 @@ func (s *Store) check(blocks []Block) (states []wire.CopyState, records []record
 		states[i] = wire.CopyState_GOOD
 		changes := s.changesTo(block.Key).Load()
 		e, err := s.verify(block.Key)
+		if err == nil && e.stamp >= block.Stamp {
+			e, err = onDisk.check(block.Key, e)
+		}
 		if err != nil {
 			return nil, nil, err
 		}
@@ -138,8 +142,8 @@ func stampRecord(key wire.BlockKey, stamp uint64) record {
 }
 
 // Probe reports on copies. With stamps, which has one for each key, a copy is
-// GOOD only if it durably has at least that stamp, so that a delete under an
-// earlier floor either came first or will be refused.
+// GOOD only if the disk backs it and it durably has at least that stamp, so that a delete
+// under an earlier floor either came first or will be refused.
 func (s *Store) Probe(keys []wire.BlockKey, stamps []uint64, depth wire.ProbeRequest_Depth) ([]wire.CopyState, error) {
 	look := s.verify
 	switch depth {
@@ -153,8 +157,12 @@ func (s *Store) Probe(keys []wire.BlockKey, stamps []uint64, depth wire.ProbeReq
 	states := make([]wire.CopyState, len(keys))
 	var records []record
 	var stamped []int
+	onDisk := backing{Store: s, lengths: map[uint32]int64{}}
 	for i, key := range keys {
 		e, err := look(key)
+		if err == nil && stamps != nil && depth != wire.ProbeRequest_MEDIUM {
+			e, err = onDisk.check(key, e)
+		}
 		if err != nil {
 			return nil, err
 		}

@@ -26,10 +26,7 @@ func (s *Store) create(lane int) (*writer, error) {
 	id := packID{number: s.lastPack, lane: lane, boot: s.boot, version: formatVersion}
 	s.mu.Unlock()
 	file, err := s.fs.OpenFile(id.path(), os.O_RDWR|os.O_CREATE|os.O_EXCL, 0o600)
-	if errors.Is(err, os.ErrNotExist) {
-		s.index.markDamaged(err) // The disk was emptied under a running server.
-	}
-	if err != nil {
+	if s.noteEmptied(err); err != nil {
 		return nil, fmt.Errorf("start a pack: %w", err)
 	}
 	if err := s.fs.SyncDir(packDir); err != nil {
