@@ -236,9 +236,10 @@ func (d *Demo) awaitDevice(ctx context.Context, dev Device) (note string, _ erro
 			}
 		}
 	}()
-	output, err := exec.CommandContext(ctx, d.config.Program, "wait", "--state", dev.State, "--timeout", startTimeout.String()).CombinedOutput()
+	wait := exec.CommandContext(ctx, d.config.Program, "wait", "--state", dev.State, "--timeout", startTimeout.String())
+	output, err := wait.CombinedOutput()
 	stopWaiting()
-	if note = <-noted; note == "" && err != nil {
+	if note = <-noted; note == "" && err != nil && wait.ProcessState.ExitCode() != 3 { // A held file is no failure to start.
 		return "", fmt.Errorf("%s did not come into sync: %w: %s", dev.Name, err, output)
 	}
 	return note, nil

@@ -5,17 +5,21 @@ import (
 	"context"
 	"encoding/gob"
 	"errors"
+	"strings"
 	"time"
 
 	"vouch/internal/device/local"
+	"vouch/internal/device/quarantine"
 	"vouch/internal/device/report"
+	"vouch/internal/device/verdict"
 )
 
 const tellPatience = 3 * time.Second
 
 var errStopped = errors.New("those saves are on no server, and cannot leave until a person acts: see `vouch status`")
 
-// WaitAt waits for the device that runs in state. With its error come the files whose saves wait for a person.
+// WaitAt waits for the device that runs in state. It lists the saves that did not leave: with an error
+// those that wait for a person, and without one those that went to quarantine meanwhile.
 func WaitAt(ctx context.Context, state string) (stopped []report.Problem, _ error) {
 	var listed bytes.Buffer
 	_, err := CallWait.Do(ctx, state, false, local.Watcher{Output: &listed})
@@ -49,6 +53,7 @@ func (d *Device) tellHeld(ctx context.Context) {
 func (d *Device) waitOrStop(ctx context.Context, s *local.Stream) error {
 	var stopped []report.Problem
 	defer d.tellHeld(ctx)
+	before, _ := d.Quarantine().List() // What cannot be listed counts as new.
 	waiting, stop := context.WithCancel(ctx)
 	defer stop()
 	err := d.waitForAll(waiting, func(ctx context.Context) (err error) {
@@ -59,8 +64,24 @@ func (d *Device) waitOrStop(ctx context.Context, s *local.Stream) error {
 	})
 	if len(stopped) > 0 {
 		return errors.Join(errStopped, gob.NewEncoder(s).Encode(stopped))
-	} else if err == nil {
-		d.settleLocks(ctx)
+	} else if err != nil {
+		return err
 	}
-	return err
+	d.settleLocks(ctx)
+	after, err := d.Quarantine().List()
+	return errors.Join(err, gob.NewEncoder(s).Encode(workSetAside(before, after)))
+}
+
+// workSetAside lists the new items in quarantine, but for rot, which is nobody's work and has been repaired.
+func workSetAside(before, after []quarantine.Item) (problems []report.Problem) {
+	old := map[string]bool{}
+	for _, item := range before {
+		old[item.ID] = true
+	}
+	for _, item := range after {
+		if !old[item.ID] && !strings.HasPrefix(item.Reason, string(verdict.Rot)) {
+			problems = append(problems, report.Problem{Path: item.Path, Message: item.Reason + ". Its bytes are in quarantine, as " + item.ID})
+		}
+	}
+	return problems
 }

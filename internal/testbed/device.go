@@ -57,10 +57,12 @@ func (d Device) Run(args ...string) Result {
 	return Run(d.t, append(args, "--state", d.State)...)
 }
 
-// Wait runs "vouch wait".
+// Wait runs "vouch wait", which may leave files held or quarantined.
 func (d Device) Wait() {
 	d.t.Helper()
-	d.Run("wait", "--timeout", Patience.String()).OK()
+	if waited := d.Run("wait", "--timeout", Patience.String()); waited.Code != 3 {
+		waited.OK()
+	}
 }
 
 // Write saves a file by truncating and writing it.

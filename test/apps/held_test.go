@@ -19,8 +19,9 @@ func TestWaitNamesWhatItDoesNotWaitFor(t *testing.T) {
 	sh(t, b, "echo day 2 >> farm.log")
 	bed.Sync()
 	waited := a.Run("wait")
-	require.Empty(t, waited.OK())
-	require.Contains(t, waited.Stderr, "shared/farm.log: held, because")
+	waited.Fails(3, "shared/farm.log: held, because")
+	require.Empty(t, waited.Stdout)
+	b.Run("wait").OK()
 	require.Contains(t, waited.Stderr, "shared/farm.log: a newer revision is waiting")
 }
 

@@ -18,9 +18,7 @@ import (
 func hold(t *testing.T, d testbed.Device, name, content string) {
 	t.Helper()
 	require.Error(t, exec.CommandContext(t.Context(), "sh", "-c", `exec >"$0"; printf %s "$1"; kill -9 $$`, d.Path(name), content).Run())
-	waited := d.Run("wait", "--timeout", testbed.Patience.String())
-	waited.OK()
-	require.Contains(t, waited.Stderr, "held")
+	d.Run("wait", "--timeout", testbed.Patience.String()).Fails(3, "held")
 }
 
 func heldOn(bed *testbed.Bed, device string) (files []health.HeldFile) {

@@ -24,8 +24,11 @@ type usageError struct{ error }
 // Usagef returns an error that makes the command exit 2.
 func Usagef(format string, args ...any) error { return usageError{fmt.Errorf(format, args...)} }
 
-// Main runs a command tree and returns the exit code: 0, 1 for a failure, or 2
-// for wrong usage. SIGINT and SIGTERM cancel the command's context.
+// ErrOnlyHere makes a command exit 3: it did all that it could, and a person must see to the rest.
+var ErrOnlyHere = errors.New("some work is only on this device: see `vouch status`")
+
+// Main runs a command tree and returns the exit code: 0, 1 for a failure, 2 for
+// wrong usage, or 3 for ErrOnlyHere. SIGINT and SIGTERM cancel the command's context.
 func Main(root *cobra.Command) int {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
@@ -41,7 +44,9 @@ func Main(root *cobra.Command) int {
 		err = errors.New("interrupted")
 	}
 	fmt.Fprintf(os.Stderr, "%s: %s\n", root.Name(), printable(err.Error()))
-	if _, wrongUsage := errors.AsType[usageError](err); started && !wrongUsage {
+	if errors.Is(err, ErrOnlyHere) {
+		return 3
+	} else if _, wrongUsage := errors.AsType[usageError](err); started && !wrongUsage {
 		return 1
 	}
 	fmt.Fprintf(os.Stderr, "Run '%s --help' for usage.\n", cmd.CommandPath())

@@ -234,6 +234,7 @@ func waitCommand() *cobra.Command {
 		Long: `Wait until every finished save is acknowledged, held or quarantined, every
 revision acknowledged so far can be read here, and repairs are done.
 Each file that is held, or whose newer revision has to wait, is named on standard error.
+While a file is held, or if a save goes to quarantine meanwhile, this exits 3.
 If finished saves cannot leave until a person acts, this names them and exits 1.`,
 		Example: "  cp report.pdf ~/Vouch/shared/ && vouch wait\n  vouch wait --timeout 10m",
 		Args:    cobra.NoArgs,
@@ -255,6 +256,9 @@ If finished saves cannot leave until a person acts, this names them and exits 1.
 		if err == nil || len(stopped) > 0 {
 			status, failure := readStatus(cmd.Context(), found.state)
 			printProblems(cmd.ErrOrStderr(), append(status.Unsynced, stopped...))
+			if status.Held > 0 || len(stopped) > 0 {
+				failure = cliutil.ErrOnlyHere
+			}
 			return cmp.Or(err, failure)
 		} else if !errors.Is(err, context.DeadlineExceeded) {
 			return err

@@ -1,10 +1,11 @@
 package files
 
 import (
-	"vouch/internal/device/report"
+	"slices"
 
 	"vouch/internal/device/database"
 	"vouch/internal/device/held"
+	"vouch/internal/device/report"
 )
 
 // syncHeld makes a held draft survive a power cut, since it may wait for days.
@@ -29,6 +30,7 @@ func (c *Core) reportDrafts(s *report.Status) {
 			s.AddHeld(c.path(e), "%s", n.work.Advice(c.journalOf(n, database.Directory.Journal)))
 		}
 	}
+	s.Open += len(slices.DeleteFunc(c.journals.Open(), c.rules.StaysHere))
 	c.reportKept(s)
 	for _, e := range c.heldDatabases() {
 		if !c.staysHere(e) {

@@ -138,8 +138,18 @@ func (j *Finder) IsHeld(e tree.File) bool {
 	return e.AwaitsJournal() || Ask(j, e.Folder, e.Place, database.Directory.Journal).Hot()
 }
 
-// Held lists those.
-func (j *Finder) Held() []tree.File {
+// IsOpen reports a database that is being written without a draft: its commits are in its log, which never syncs.
+func (j *Finder) IsOpen(e tree.File) bool {
+	return e.Draft == nil && j.core.UseOf(e.Key).Writable && Ask(j, e.Folder, e.Place, database.Directory.LiveJournal).Hot()
+}
+
+// Held lists the files of which IsHeld is true.
+func (j *Finder) Held() []tree.File { return j.list(j.IsHeld) }
+
+// Open lists those of which IsOpen is.
+func (j *Finder) Open() []tree.File { return j.list(j.IsOpen) }
+
+func (j *Finder) list(fits func(tree.File) bool) []tree.File {
 	found := map[tree.Key]tree.File{}
 	for k := range j.suspects {
 		e := j.core.Get(k)
@@ -148,7 +158,7 @@ func (j *Finder) Held() []tree.File {
 		}
 		switch {
 		case e.Entry == nil:
-		case j.IsHeld(e):
+		case fits(e):
 			found[e.Key] = e
 		case e.Draft == nil && !j.InUse(e):
 			delete(j.suspects, k) // It is not read again until it changes.

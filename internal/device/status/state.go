@@ -39,7 +39,7 @@ func (r *Reporter) State(top tree.File) report.State {
 		}
 	}
 	addAll(r.cfg.Tables.Unsettled, report.StateHeld)
-	for _, e := range r.cfg.Journals.Held() {
+	for _, e := range append(r.cfg.Journals.Held(), r.cfg.Journals.Open()...) {
 		add(e.Key, report.StateHeld)
 	}
 	addAll(r.cfg.Tables.Marked, report.StateDoubted)
@@ -56,7 +56,7 @@ func (r *Reporter) ownState(e tree.File) report.State {
 		return report.StateHeld
 	case isUnsent && r.core.Deferral(e.Folder).Braked():
 		return report.StateBraked
-	case e.Draft != nil:
+	case e.Draft != nil, r.cfg.Journals.IsOpen(e):
 		return report.StateOpen
 	case isUnsent || e.Unsent != nil || e.AttributesUnsent || e.Vacated():
 		return report.StatePending
