@@ -91,7 +91,7 @@ func (a *Admin) Purge(ctx context.Context, p *Purge) error {
 		order.Purges = append(order.Purges, purge)
 	}
 	var unknown error
-	err := a.purge(ctx, order, func(uint64) error { return nil }, func() string {
+	err := a.purge(ctx, order, a.Meta.Purge, func() string {
 		outcome := fmt.Sprintf(": %d revisions", p.Revisions)
 		unknown = a.findRemains(ctx, p)
 		if remains := slices.Concat(p.SharedWith, p.ConflictCopies, p.Backups); len(remains) > 0 {
@@ -105,21 +105,16 @@ func (a *Admin) Purge(ctx context.Context, p *Purge) error {
 	return err
 }
 
-// purge leaves the files that fail a check, and then fails itself.
-func (a *Admin) purge(ctx context.Context, order *wire.Order, check func(file uint64) error, outcome func() string) error {
+// purge goes on past a file that cannot be removed, and then fails itself.
+func (a *Admin) purge(ctx context.Context, order *wire.Order, remove func(context.Context, *wire.PurgeCommand) error, outcome func() string) error {
 	return a.audited(ctx, order.Action, func() (string, error) {
 		var left error
 		for _, purge := range order.Purges {
-			if err := check(purge.File); err != nil {
-				left = errors.Join(left, err)
-				continue
-			}
-			err := a.Meta.Purge(ctx, &wire.PurgeCommand{Folder: order.Folder.Id, Purge: purge, Device: a.author()})
+			err := remove(ctx, &wire.PurgeCommand{Folder: order.Folder.Id, Purge: purge, Device: a.author()})
 			if rpc.CodeOf(err) == rpc.Invalid {
 				return "", fmt.Errorf("a purge needs every metadata server upgraded: %w", err)
-			} else if err != nil {
-				return "", err
 			}
+			left = errors.Join(left, err)
 		}
 		if left != nil {
 			return "", left
@@ -206,6 +201,15 @@ func (a *Admin) eachRevision(ctx context.Context, request *wire.HistoryRequest, 
 			return err
 		}
 	}
+}
+
+// chain returns a file's retained revisions, if any, and its last path.
+func (a *Admin) chain(ctx context.Context, folder, file uint64) (chain []*wire.Revision, path []byte, _ error) {
+	err := a.eachRevision(ctx, &wire.HistoryRequest{Folder: folder, File: file}, func(r *wire.Revision, at []byte) { chain, path = append(chain, r), at })
+	if rpc.CodeOf(err) == rpc.NotFound {
+		err = nil
+	}
+	return chain, path, err
 }
 
 func (a *Admin) eachFound(ctx context.Context, folder uint64, text string, visit func(r *wire.Revision, path []byte)) error {

@@ -102,18 +102,24 @@ func (r *repetition) purgeAgain(ctx context.Context, order *wire.Order, history 
 	for _, purge := range order.Purges {
 		purge.Repeated = true
 	}
-	return r.purge(ctx, order, func(file uint64) error {
-		var chain []*wire.Revision
-		var path []byte
-		err := r.eachRevision(ctx, &wire.HistoryRequest{Folder: order.Folder.Id, File: file}, func(revision *wire.Revision, at []byte) {
-			chain, path = append(chain, revision), at
-		})
-		if r.first.HasLaterWork(chain, shared) {
-			return fmt.Errorf("%q is not purged, since it has been saved again, and its history has what was purged. Copy out what should stay, and purge it anew", path)
-		} else if rpc.CodeOf(err) == rpc.NotFound {
-			return nil
+	return r.purge(ctx, order, func(ctx context.Context, command *wire.PurgeCommand) error {
+		for ctx.Err() == nil { // A change that comes between the look and the purge leaves the file, so it is looked at again.
+			head, err := r.Head(ctx, order.Folder)
+			if err != nil {
+				return err
+			}
+			chain, path, err := r.chain(ctx, order.Folder.Id, command.Purge.File)
+			if err != nil || command.Through != nil && (len(chain) == 0 || head == *command.Through) {
+				return err
+			} else if r.first.HasLaterWork(chain, shared) {
+				return fmt.Errorf("%q is not purged, since it has been saved again, and its history has what was purged. Copy out what should stay, and purge it anew", path)
+			}
+			command.Through = &head
+			if err := r.Meta.Purge(ctx, command); err != nil {
+				return err
+			}
 		}
-		return err
+		return ctx.Err()
 	}, func() string { return "" })
 }
 

@@ -127,6 +127,8 @@ type Order struct {
 	Purges        []*Purge       `protobuf:"bytes,14,rep,name=purges,proto3" json:"purges,omitempty"`
 	Empty         bool           `protobuf:"varint,12,opt,name=empty,proto3" json:"empty,omitempty"`           // With drop_history: it first deleted every file.
 	Spared        []uint64       `protobuf:"fixed64,13,rep,packed,name=spared,proto3" json:"spared,omitempty"` // The files that this or a rewind left, in ascending order.
+	Copies        []*Copy        `protobuf:"bytes,17,rep,name=copies,proto3" json:"copies,omitempty"`
+	MoreCopies    bool           `protobuf:"varint,18,opt,name=more_copies,json=moreCopies,proto3" json:"more_copies,omitempty"` // There may be others than those.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -266,6 +268,89 @@ func (x *Order) GetSpared() []uint64 {
 	return nil
 }
 
+func (x *Order) GetCopies() []*Copy {
+	if x != nil {
+		return x.Copies
+	}
+	return nil
+}
+
+func (x *Order) GetMoreCopies() bool {
+	if x != nil {
+		return x.MoreCopies
+	}
+	return false
+}
+
+// Copy is a file that had the content of a revision which an order destroyed.
+type Copy struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Source        []byte                 `protobuf:"bytes,1,opt,name=source,proto3" json:"source,omitempty"` // That revision's id.
+	Folder        uint64                 `protobuf:"varint,2,opt,name=folder,proto3" json:"folder,omitempty"`
+	Revision      *Revision              `protobuf:"bytes,3,opt,name=revision,proto3" json:"revision,omitempty"` // Without its content.
+	Path          []byte                 `protobuf:"bytes,4,opt,name=path,proto3" json:"path,omitempty"`         // For people. It starts with the folder's name.
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Copy) Reset() {
+	*x = Copy{}
+	mi := &file_decisions_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Copy) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Copy) ProtoMessage() {}
+
+func (x *Copy) ProtoReflect() protoreflect.Message {
+	mi := &file_decisions_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Copy.ProtoReflect.Descriptor instead.
+func (*Copy) Descriptor() ([]byte, []int) {
+	return file_decisions_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Copy) GetSource() []byte {
+	if x != nil {
+		return x.Source
+	}
+	return nil
+}
+
+func (x *Copy) GetFolder() uint64 {
+	if x != nil {
+		return x.Folder
+	}
+	return 0
+}
+
+func (x *Copy) GetRevision() *Revision {
+	if x != nil {
+		return x.Revision
+	}
+	return nil
+}
+
+func (x *Copy) GetPath() []byte {
+	if x != nil {
+		return x.Path
+	}
+	return nil
+}
+
 // DecisionsRequest asks for those after one. If the log has no such entry, it is answered from its start.
 type DecisionsRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -277,7 +362,7 @@ type DecisionsRequest struct {
 
 func (x *DecisionsRequest) Reset() {
 	*x = DecisionsRequest{}
-	mi := &file_decisions_proto_msgTypes[2]
+	mi := &file_decisions_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -289,7 +374,7 @@ func (x *DecisionsRequest) String() string {
 func (*DecisionsRequest) ProtoMessage() {}
 
 func (x *DecisionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_decisions_proto_msgTypes[2]
+	mi := &file_decisions_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -302,7 +387,7 @@ func (x *DecisionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DecisionsRequest.ProtoReflect.Descriptor instead.
 func (*DecisionsRequest) Descriptor() ([]byte, []int) {
-	return file_decisions_proto_rawDescGZIP(), []int{2}
+	return file_decisions_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *DecisionsRequest) GetAfter() uint64 {
@@ -329,7 +414,7 @@ type Decisions struct {
 
 func (x *Decisions) Reset() {
 	*x = Decisions{}
-	mi := &file_decisions_proto_msgTypes[3]
+	mi := &file_decisions_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -341,7 +426,7 @@ func (x *Decisions) String() string {
 func (*Decisions) ProtoMessage() {}
 
 func (x *Decisions) ProtoReflect() protoreflect.Message {
-	mi := &file_decisions_proto_msgTypes[3]
+	mi := &file_decisions_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -354,7 +439,7 @@ func (x *Decisions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Decisions.ProtoReflect.Descriptor instead.
 func (*Decisions) Descriptor() ([]byte, []int) {
-	return file_decisions_proto_rawDescGZIP(), []int{3}
+	return file_decisions_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Decisions) GetAll() []*Decision {
@@ -385,7 +470,7 @@ type Keeping struct {
 
 func (x *Keeping) Reset() {
 	*x = Keeping{}
-	mi := &file_decisions_proto_msgTypes[4]
+	mi := &file_decisions_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -397,7 +482,7 @@ func (x *Keeping) String() string {
 func (*Keeping) ProtoMessage() {}
 
 func (x *Keeping) ProtoReflect() protoreflect.Message {
-	mi := &file_decisions_proto_msgTypes[4]
+	mi := &file_decisions_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -410,7 +495,7 @@ func (x *Keeping) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Keeping.ProtoReflect.Descriptor instead.
 func (*Keeping) Descriptor() ([]byte, []int) {
-	return file_decisions_proto_rawDescGZIP(), []int{4}
+	return file_decisions_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Keeping) GetDirectories() [][]byte {
@@ -460,7 +545,7 @@ const file_decisions_proto_rawDesc = "" +
 	"\x05order\x18\x03 \x01(\v2\f.vouch.OrderR\x05order\x12\x1f\n" +
 	"\x04wipe\x18\x04 \x01(\v2\v.vouch.WipeR\x04wipe\x12'\n" +
 	"\asign_in\x18\xb4\x01 \x01(\v2\r.vouch.SignInR\x06signIn\x12#\n" +
-	"\rremoved_admin\x18\x05 \x01(\fR\fremovedAdmin\"\xc0\x03\n" +
+	"\rremoved_admin\x18\x05 \x01(\fR\fremovedAdmin\"\x86\x04\n" +
 	"\x05Order\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12%\n" +
 	"\x06folder\x18\x02 \x01(\v2\r.vouch.FolderR\x06folder\x12\x16\n" +
@@ -477,7 +562,15 @@ const file_decisions_proto_rawDesc = "" +
 	"\fdrop_history\x18\v \x01(\bR\vdropHistory\x12$\n" +
 	"\x06purges\x18\x0e \x03(\v2\f.vouch.PurgeR\x06purges\x12\x14\n" +
 	"\x05empty\x18\f \x01(\bR\x05empty\x12\x16\n" +
-	"\x06spared\x18\r \x03(\x06R\x06spared\"L\n" +
+	"\x06spared\x18\r \x03(\x06R\x06spared\x12#\n" +
+	"\x06copies\x18\x11 \x03(\v2\v.vouch.CopyR\x06copies\x12\x1f\n" +
+	"\vmore_copies\x18\x12 \x01(\bR\n" +
+	"moreCopies\"w\n" +
+	"\x04Copy\x12\x16\n" +
+	"\x06source\x18\x01 \x01(\fR\x06source\x12\x16\n" +
+	"\x06folder\x18\x02 \x01(\x04R\x06folder\x12+\n" +
+	"\brevision\x18\x03 \x01(\v2\x0f.vouch.RevisionR\brevision\x12\x12\n" +
+	"\x04path\x18\x04 \x01(\fR\x04path\"L\n" +
 	"\x10DecisionsRequest\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\x04R\x05after\x12\"\n" +
 	"\rafter_time_ns\x18\x02 \x01(\x03R\vafterTimeNs\"B\n" +
@@ -505,38 +598,42 @@ func file_decisions_proto_rawDescGZIP() []byte {
 	return file_decisions_proto_rawDescData
 }
 
-var file_decisions_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_decisions_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_decisions_proto_goTypes = []any{
 	(*Decision)(nil),         // 0: vouch.Decision
 	(*Order)(nil),            // 1: vouch.Order
-	(*DecisionsRequest)(nil), // 2: vouch.DecisionsRequest
-	(*Decisions)(nil),        // 3: vouch.Decisions
-	(*Keeping)(nil),          // 4: vouch.Keeping
-	(*Restriction)(nil),      // 5: vouch.Restriction
-	(*Wipe)(nil),             // 6: vouch.Wipe
-	(*SignIn)(nil),           // 7: vouch.SignIn
-	(*Folder)(nil),           // 8: vouch.Folder
-	(*Cursor)(nil),           // 9: vouch.Cursor
-	(*Fork)(nil),             // 10: vouch.Fork
-	(*RewindRequest)(nil),    // 11: vouch.RewindRequest
-	(*Purge)(nil),            // 12: vouch.Purge
+	(*Copy)(nil),             // 2: vouch.Copy
+	(*DecisionsRequest)(nil), // 3: vouch.DecisionsRequest
+	(*Decisions)(nil),        // 4: vouch.Decisions
+	(*Keeping)(nil),          // 5: vouch.Keeping
+	(*Restriction)(nil),      // 6: vouch.Restriction
+	(*Wipe)(nil),             // 7: vouch.Wipe
+	(*SignIn)(nil),           // 8: vouch.SignIn
+	(*Folder)(nil),           // 9: vouch.Folder
+	(*Cursor)(nil),           // 10: vouch.Cursor
+	(*Fork)(nil),             // 11: vouch.Fork
+	(*RewindRequest)(nil),    // 12: vouch.RewindRequest
+	(*Purge)(nil),            // 13: vouch.Purge
+	(*Revision)(nil),         // 14: vouch.Revision
 }
 var file_decisions_proto_depIdxs = []int32{
-	5,  // 0: vouch.Decision.restriction:type_name -> vouch.Restriction
+	6,  // 0: vouch.Decision.restriction:type_name -> vouch.Restriction
 	1,  // 1: vouch.Decision.order:type_name -> vouch.Order
-	6,  // 2: vouch.Decision.wipe:type_name -> vouch.Wipe
-	7,  // 3: vouch.Decision.sign_in:type_name -> vouch.SignIn
-	8,  // 4: vouch.Order.folder:type_name -> vouch.Folder
-	9,  // 5: vouch.Order.end:type_name -> vouch.Cursor
-	10, // 6: vouch.Order.forks:type_name -> vouch.Fork
-	11, // 7: vouch.Order.rewind:type_name -> vouch.RewindRequest
-	12, // 8: vouch.Order.purges:type_name -> vouch.Purge
-	0,  // 9: vouch.Decisions.all:type_name -> vouch.Decision
-	10, // [10:10] is the sub-list for method output_type
-	10, // [10:10] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	7,  // 2: vouch.Decision.wipe:type_name -> vouch.Wipe
+	8,  // 3: vouch.Decision.sign_in:type_name -> vouch.SignIn
+	9,  // 4: vouch.Order.folder:type_name -> vouch.Folder
+	10, // 5: vouch.Order.end:type_name -> vouch.Cursor
+	11, // 6: vouch.Order.forks:type_name -> vouch.Fork
+	12, // 7: vouch.Order.rewind:type_name -> vouch.RewindRequest
+	13, // 8: vouch.Order.purges:type_name -> vouch.Purge
+	2,  // 9: vouch.Order.copies:type_name -> vouch.Copy
+	14, // 10: vouch.Copy.revision:type_name -> vouch.Revision
+	0,  // 11: vouch.Decisions.all:type_name -> vouch.Decision
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_decisions_proto_init() }
@@ -549,14 +646,14 @@ func file_decisions_proto_init() {
 	file_model_proto_init()
 	file_signin_proto_init()
 	file_wipe_proto_init()
-	file_decisions_proto_msgTypes[4].OneofWrappers = []any{}
+	file_decisions_proto_msgTypes[5].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_decisions_proto_rawDesc), len(file_decisions_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   5,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -445,9 +445,10 @@ type Revision struct {
 	Resumed       bool                   `protobuf:"varint,50,opt,name=resumed,proto3" json:"resumed,omitempty"`                          // As in its op.
 	Fork          uint64                 `protobuf:"varint,90,opt,name=fork,proto3" json:"fork,omitempty"`                                // Set on the folder's first revision after a Fork, to its id.
 	Doubt         *Doubt                 `protobuf:"bytes,51,opt,name=doubt,proto3" json:"doubt,omitempty"`
-	Purge         *Purge                 `protobuf:"bytes,110,opt,name=purge,proto3" json:"purge,omitempty"` // Set on all that is left of a purged file, which is deletions. Only the last has more than its id.
-	Lost          *Lost                  `protobuf:"bytes,190,opt,name=lost,proto3" json:"lost,omitempty"`   // As in its op.
-	First         *FirstCommit           `protobuf:"bytes,170,opt,name=first,proto3" json:"first,omitempty"` // Set if all that has changed in the file since the last fork was sent again: the latest of that.
+	Purge         *Purge                 `protobuf:"bytes,110,opt,name=purge,proto3" json:"purge,omitempty"`  // Set on all that is left of a purged file, which is deletions. Only the last has more than its id.
+	Lost          *Lost                  `protobuf:"bytes,190,opt,name=lost,proto3" json:"lost,omitempty"`    // As in its op.
+	Moved         bool                   `protobuf:"varint,210,opt,name=moved,proto3" json:"moved,omitempty"` // As in its op.
+	First         *FirstCommit           `protobuf:"bytes,170,opt,name=first,proto3" json:"first,omitempty"`  // Set if all that has changed in the file since the last fork was sent again: the latest of that.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -627,6 +628,13 @@ func (x *Revision) GetLost() *Lost {
 		return x.Lost
 	}
 	return nil
+}
+
+func (x *Revision) GetMoved() bool {
+	if x != nil {
+		return x.Moved
+	}
+	return false
 }
 
 func (x *Revision) GetFirst() *FirstCommit {
@@ -1716,7 +1724,7 @@ const file_model_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\fR\x05value\"9\n" +
 	"\x05Place\x12\x1c\n" +
 	"\tdirectory\x18\x01 \x01(\x06R\tdirectory\x12\x12\n" +
-	"\x04name\x18\x02 \x01(\fR\x04name\"\x9f\x05\n" +
+	"\x04name\x18\x02 \x01(\fR\x04name\"\xb6\x05\n" +
 	"\bRevision\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\fR\x02id\x12\x16\n" +
@@ -1743,7 +1751,8 @@ const file_model_proto_rawDesc = "" +
 	"\x04fork\x18Z \x01(\x04R\x04fork\x12\"\n" +
 	"\x05doubt\x183 \x01(\v2\f.vouch.DoubtR\x05doubt\x12\"\n" +
 	"\x05purge\x18n \x01(\v2\f.vouch.PurgeR\x05purge\x12 \n" +
-	"\x04lost\x18\xbe\x01 \x01(\v2\v.vouch.LostR\x04lost\x12)\n" +
+	"\x04lost\x18\xbe\x01 \x01(\v2\v.vouch.LostR\x04lost\x12\x15\n" +
+	"\x05moved\x18\xd2\x01 \x01(\bR\x05moved\x12)\n" +
 	"\x05first\x18\xaa\x01 \x01(\v2\x12.vouch.FirstCommitR\x05first\"\xe0\x01\n" +
 	"\x05Doubt\x12\x16\n" +
 	"\x06reason\x18\x01 \x01(\tR\x06reason\x12\x16\n" +

@@ -144,6 +144,7 @@ func (m *Revision) CloneVT() *Revision {
 	r.Doubt = m.Doubt.CloneVT()
 	r.Purge = m.Purge.CloneVT()
 	r.Lost = m.Lost.CloneVT()
+	r.Moved = m.Moved
 	r.First = m.First.CloneVT()
 	if rhs := m.Id; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
@@ -686,6 +687,9 @@ func (this *Revision) EqualVT(that *Revision) bool {
 		return false
 	}
 	if !this.Lost.EqualVT(that.Lost) {
+		return false
+	}
+	if this.Moved != that.Moved {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1374,6 +1378,18 @@ func (m *Revision) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Moved {
+		i--
+		if m.Moved {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0xd
+		i--
+		dAtA[i] = 0x90
 	}
 	if m.Lost != nil {
 		size, err := m.Lost.MarshalToSizedBufferVT(dAtA[:i])
@@ -2706,6 +2722,9 @@ func (m *Revision) SizeVT() (n int) {
 	if m.Lost != nil {
 		l = m.Lost.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Moved {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4188,6 +4207,26 @@ func (m *Revision) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 210:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Moved", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Moved = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7619,6 +7658,26 @@ func (m *Revision) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 210:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Moved", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Moved = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -28,7 +28,8 @@ type PurgeCommand struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Folder        uint64                 `protobuf:"varint,1,opt,name=folder,proto3" json:"folder,omitempty"`
 	Purge         *Purge                 `protobuf:"bytes,2,opt,name=purge,proto3" json:"purge,omitempty"`
-	Device        string                 `protobuf:"bytes,3,opt,name=device,proto3" json:"device,omitempty"` // The author of the deletion.
+	Device        string                 `protobuf:"bytes,3,opt,name=device,proto3" json:"device,omitempty"`          // The author of the deletion.
+	Through       *uint64                `protobuf:"varint,4,opt,name=through,proto3,oneof" json:"through,omitempty"` // If set, a file that has a later revision is left.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -84,15 +85,25 @@ func (x *PurgeCommand) GetDevice() string {
 	return ""
 }
 
+func (x *PurgeCommand) GetThrough() uint64 {
+	if x != nil && x.Through != nil {
+		return *x.Through
+	}
+	return 0
+}
+
 var File_purge_proto protoreflect.FileDescriptor
 
 const file_purge_proto_rawDesc = "" +
 	"\n" +
-	"\vpurge.proto\x12\x05vouch\x1a\vmodel.proto\"b\n" +
+	"\vpurge.proto\x12\x05vouch\x1a\vmodel.proto\"\x8d\x01\n" +
 	"\fPurgeCommand\x12\x16\n" +
 	"\x06folder\x18\x01 \x01(\x04R\x06folder\x12\"\n" +
 	"\x05purge\x18\x02 \x01(\v2\f.vouch.PurgeR\x05purge\x12\x16\n" +
-	"\x06device\x18\x03 \x01(\tR\x06deviceB\x15Z\x13vouch/internal/wireb\x06proto3"
+	"\x06device\x18\x03 \x01(\tR\x06device\x12\x1d\n" +
+	"\athrough\x18\x04 \x01(\x04H\x00R\athrough\x88\x01\x01B\n" +
+	"\n" +
+	"\b_throughB\x15Z\x13vouch/internal/wireb\x06proto3"
 
 var (
 	file_purge_proto_rawDescOnce sync.Once
@@ -126,6 +137,7 @@ func file_purge_proto_init() {
 		return
 	}
 	file_model_proto_init()
+	file_purge_proto_msgTypes[0].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -28,6 +28,10 @@ func (m *PurgeCommand) CloneVT() *PurgeCommand {
 	r.Folder = m.Folder
 	r.Purge = m.Purge.CloneVT()
 	r.Device = m.Device
+	if rhs := m.Through; rhs != nil {
+		tmpVal := *rhs
+		r.Through = &tmpVal
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -52,6 +56,9 @@ func (this *PurgeCommand) EqualVT(that *PurgeCommand) bool {
 		return false
 	}
 	if this.Device != that.Device {
+		return false
+	}
+	if p, q := this.Through, that.Through; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -94,6 +101,11 @@ func (m *PurgeCommand) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Through != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.Through))
+		i--
+		dAtA[i] = 0x20
+	}
 	if len(m.Device) > 0 {
 		i -= len(m.Device)
 		copy(dAtA[i:], m.Device)
@@ -135,6 +147,9 @@ func (m *PurgeCommand) SizeVT() (n int) {
 	l = len(m.Device)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Through != nil {
+		n += 1 + protohelpers.SizeOfVarint(uint64(*m.Through))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -256,6 +271,26 @@ func (m *PurgeCommand) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Device = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Through", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Through = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -398,6 +433,26 @@ func (m *PurgeCommand) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Device = stringValue
 			iNdEx = postIndex
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Through", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Through = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -33,6 +33,8 @@ func (s shard) purge(command *wire.PurgeCommand, timeNs int64) {
 	head := v.head(purge.GetFile())
 	if s.format < formats.Purges || purge.GetFile() <= wire.RootDirectory || head != nil && (isDirectory(head) || head.File != purge.File) {
 		return
+	} else if s.format >= formats.BoundedPurges && command.Through != nil && head.GetSeq() > *command.Through && head.Purge == nil {
+		return
 	}
 	state, e := s.keepUsage(v.state()), &expiry{shard: s, budget: expiryBudget, early: true}
 	defer kv.Save(s.tx, v.table(folderTag), state)

@@ -56,6 +56,20 @@ func TestAPurgeLeavesNoRevisionAndOnlyTheBlocksThatOthersUse(t *testing.T) {
 	require.Equal(t, map[string]string{"other": "common"}, w.tree())
 }
 
+func TestABoundedPurgeLeavesAFileThatWasSavedSinceItLooked(t *testing.T) {
+	w := newWorld(t)
+	first := w.put("report", "secret")
+	command := &wire.PurgeCommand{Folder: testFolder, Device: "admin", Purge: &wire.Purge{File: first.File}, Through: &first.Seq}
+	w.apply(w.write(first, "new work"))
+	w.Apply(&wire.ShardCommand{Purge: command})
+	require.Equal(t, set("secret", "new work"), w.retained())
+
+	command.Through = new(first.Seq + 1)
+	w.put("other", "later")
+	w.Apply(&wire.ShardCommand{Purge: command})
+	require.Equal(t, set("later"), w.retained())
+}
+
 func TestNothingBringsAPurgedFileBack(t *testing.T) {
 	w := newWorld(t)
 	had, unheardOf := w.put("secret", "1"), w.create(w.place("later"), "2")

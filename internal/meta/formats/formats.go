@@ -6,7 +6,7 @@ package formats
 
 // The newest formats of a shard and of the control group.
 const (
-	Shard   = 6
+	Shard   = 7
 	Control = 5
 )
 
@@ -51,6 +51,9 @@ const (
 	Authors       = 6 // Revisions, locks and conflict copies name the device's person.
 	ApartFrom     = 6 // What is done to a provisional conflict copy never befalls its original.
 	MovesOut      = 6 // The deletion that ends a move to another folder is no harm.
+
+	BoundedPurges = 7 // A repeated purge leaves a file that has changed since it was looked at.
+	MovedMarks    = 7 // A revision says that it ends a move to another folder.
 )
 
 // The control group's rules.
