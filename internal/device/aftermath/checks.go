@@ -101,7 +101,7 @@ func isUnchecked(change tree.Change) bool {
 		return false
 	}
 	v := entry.VersionOf(e.Saved)
-	isColleagues := v.Theirs == v.Content // Its author's check may have found it cut, or have yet to end.
+	isColleagues := v.Theirs.Is(v.Content) // Its author's check may have found it cut, or have yet to end.
 	return e.Saved.Check == entry.Check_PUT_OFF || replacedBy(change).GetSize() > 0 && (before.Partial || before.Beginning || e.Saved.Partial || isColleagues)
 }
 

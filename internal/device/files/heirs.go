@@ -88,6 +88,7 @@ func (c *Core) transfer(from, to *file, judged intent.Placing) {
 		c.noteSaveBy(judged.Program, to, from.Saved, c.newOpID(), judged.StaleParent, known)
 		order.NoteOpened(to.Entry, to.Saved) // What is kept in its stead was never at this name.
 	}
+	c.keepUnread(from)
 	from.Saved, from.Unsent, from.AttributesUnsent = nil, nil, false
 	c.save(from)
 	c.save(to)

@@ -92,6 +92,7 @@ func (c *Core) removable(e *file, isDir bool) error {
 func (c *Core) unlink(e *file) {
 	c.endCopy(e)
 	c.keepUnsent(e)
+	c.keepUnread(e)
 	c.leaveToLinks(e)
 	c.disown(e)
 	e.Place = nil

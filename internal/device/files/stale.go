@@ -38,6 +38,13 @@ func (c *Core) voidDeletion(k tree.Key) {
 	e.Agreed = &entry.Agreed{Parent: noRevision, Place: e.Agreed.Place}
 }
 
+// keepUnread runs as an entry loses its inode. A stale save that has not left stands for none of what the servers hold.
+func (c *Core) keepUnread(e *file) {
+	if parent := e.Unsent.GetParent(); e.Agreed != nil && parent != nil && !intent.IsPrivate(parent) {
+		c.voidDeletion(e.shared())
+	}
+}
+
 // markAsCopy is for what a stale save has moved away. The colleague's content stays in the original, so this may go.
 func markAsCopy(e *file) *file {
 	if e.Saved != nil {

@@ -24,6 +24,7 @@ func (j *Judge) meet(program *seen.Program, e tree.File) {
 		return
 	}
 	t, ways := j.TargetOf(e), j.waysTo(e.Folder, e.Whereabouts())
+	program.OwnIfLost(t, func(saved seen.Sum) bool { return j.wentToCopy(e, saved) })
 	if ways[0].Until = t.Arrived; t.Arrived == e.Saved.ArrivedNs { // No directory has brought it here.
 		ways = ways[1:]
 	}
@@ -54,7 +55,10 @@ func (j *Judge) meetToChange(program *seen.Program, e tree.File) {
 func (j *Judge) meetToRemove(program *seen.Program, e tree.File) {
 	program.BeginChange(e.ID)
 	j.meet(program, e)
-	program.BeginRemoval(j.TargetOf(e))
+	t := j.TargetOf(e)
+	if program.BeginRemoval(t); e.Saved.GetContent().GetSize() > 0 { // An empty file says all by being there.
+		program.Remove(t)
+	}
 }
 
 // descend runs before a process finds or writes the file at a place.

@@ -73,7 +73,7 @@ func (j *Judge) isPartOfOfficeSave(opened *Handle, e tree.File, stale bool) bool
 	}
 	save := officeSave{opened.Opener, e.Key}
 	// It will let go of the document and open it again, and a revision may arrive in between. It may then hold that one, unread.
-	if anyOf(opened.Inode.Handles(), holds) && j.isOpenInOffice(e) || stale && anyOf(j.core.Handles(), holdsOld) {
+	if (anyOf(opened.Inode.Handles(), holds) || stale && anyOf(j.core.Handles(), holdsOld)) && j.isOpenInOffice(e) {
 		maps.DeleteFunc(j.saving, func(_ officeSave, since time.Time) bool { return time.Since(since) >= officeSaveTime })
 		j.saving[save] = time.Now()
 	}

@@ -25,12 +25,21 @@ func (j *Judge) Arriving(e tree.File, stored *entry.Stored) Origin {
 		return o
 	}
 	v := j.seen.Arriving(e.ID, entry.SumOf(stored.Content))
-	if o.Foreign = v.Theirs == v.Content; !o.Foreign {
-		o.BuiltOn = uint64(v.Theirs)
-	} else if e.Agreed != nil && e.Remote.Device != j.cfg.Device && bytes.Equal(e.Remote.Parent, e.Agreed.Parent) {
-		o.BuiltOn = uint64(seen.Undone(entry.VersionOf(e.Saved), v.Content))
+	if v.Theirs == v.Content {
+		v.Theirs = sumOfRemote(e, v.Content)
 	}
+	o.Foreign, o.BuiltOn = v.Theirs.Is(v.Content), uint64(v.Theirs)
 	return o
+}
+
+// sumOfRemote allows for an entry that has been in agreement, and so no longer says which revision wrote its content.
+func sumOfRemote(e tree.File, content seen.Sum) seen.Sum {
+	if e.Remote.ContentId != nil {
+		return content.In(e.Remote.ContentId)
+	} else if had := entry.VersionOf(e.Saved).Theirs; had.Is(content) {
+		return had
+	}
+	return content.In(e.Remote.Id)
 }
 
 // SyncTakes runs before sync takes what an entry holds from its place, and SyncPut once it has put that or something else there.
@@ -47,7 +56,11 @@ func (j *Judge) CountAsTheirs(e tree.File) {
 
 // markAsTheirs has a file's content count as a colleague's, whoever wrote it.
 func (j *Judge) markAsTheirs(e tree.File) {
-	j.markAsBuiltOn(e, entry.SumOf(e.Saved.Content), e.Saved.ArrivedNs)
+	v := entry.VersionOf(e.Saved)
+	if !v.Theirs.Is(v.Content) {
+		v.Theirs = v.Content
+	}
+	j.markAsBuiltOn(e, v.Theirs, e.Saved.ArrivedNs)
 }
 
 func (j *Judge) markAsBuiltOn(e tree.File, theirs seen.Sum, arrivedNs int64) {

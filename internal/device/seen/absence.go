@@ -26,6 +26,8 @@ type miss struct {
 	foundAt    int64 // When it first found the file since. That may be a step of the call that overwrites it.
 	isRepeated bool
 	pause      int64 // The last between its searches.
+
+	isOfDirectory bool // See Table.Descend.
 }
 
 // knowsBetter reports whether a program that finds the file once more had taken note of it before. A library
@@ -86,7 +88,7 @@ func (t *Table) Descend(process Process, path uint64, above []uint64) {
 				searcher.descended = map[uint64]int64{}
 			}
 			searcher.descended[path] = m.at
-			t.addMiss(path, &miss{program: searcher, at: m.at})
+			t.addMiss(path, &miss{program: searcher, at: m.at, isOfDirectory: true})
 		}
 	}
 }
@@ -121,9 +123,21 @@ func (p *Program) Fill(path uint64) {
 // it is did, as in `[ -e f ] || cp template f` and in make, it is stale on what has come since.
 // A search outweighs what the searcher's ancestors have read, as a read of its own would.
 func (p *Program) Create(t Target) {
+	p.heedMisses(t, func(*miss) bool { return true })
+	p.Fill(t.Path)
+}
+
+// Remove is Create for a deletion or a move. A search for a directory does not count: whoever makes one for others to fill may clear it away.
+func (p *Program) Remove(t Target) {
+	if !p.Stale(t, Replace) {
+		p.heedMisses(t, func(m *miss) bool { return !m.isOfDirectory && !m.knowsBetter(p.table.now()) })
+	}
+}
+
+func (p *Program) heedMisses(t Target, counts func(*miss) bool) {
 	misses, _ := p.table.misses.Peek(t.Path)
 	binds := func(m *miss) bool {
-		if t.Arrived <= m.at || m.program != p && (m.foundAt != 0 || !p.isCommandOf(m.program)) {
+		if t.Arrived <= m.at || !counts(m) || m.program != p && (m.foundAt != 0 || !p.isCommandOf(m.program)) {
 			return false
 		}
 		informant, _ := p.informantBelow(m.program.parent, t)
@@ -131,8 +145,8 @@ func (p *Program) Create(t Target) {
 	}
 	if t.Theirs != 0 && slices.ContainsFunc(misses, binds) {
 		p.put(t, Record{})
+		p.Fill(t.Path)
 	}
-	p.Fill(t.Path)
 }
 
 // hasCommandRead reports whether p is a shell, one of whose commands has read what the target now holds.

@@ -125,19 +125,10 @@ func (p *Program) missed(t Target) Sum {
 	return 0
 }
 
-// Undone returns what a colleague's content counts as built on when it replaces a save of this device's. If it is what that save
-// was built on, they have undone the save, and its program has yet to see that. Whoever holds just that content is still current.
-func Undone(saved Version, content Sum) (theirs Sum) {
-	if saved.Theirs != content || saved.Content == content {
-		return 0
-	}
-	return (saved.Content + content) | 1
-}
-
 // Relabel hears that a file's content is about to count as a colleague's, since they have moved it.
 // That is for those who know another file by its new path. Whoever could replace this one still can, as can the text of a reader that has ended.
 func (t *Table) Relabel(target Target) {
-	if target.Theirs != target.Content {
+	if !target.Theirs.Is(target.Content) {
 		t.relabel(target, target.Content)
 	}
 }

@@ -177,8 +177,12 @@ func (p *Program) Save(replaced, saved Target) {
 	if informant != nil {
 		informant.put(saved, r)
 	}
-	if r.Source = BySaving; (informant == nil || informant != p && isOwn) && !p.isShell() {
+	switch r.Source = BySaving; {
+	case informant == p || p.isShell():
+	case informant == nil || isOwn:
 		p.put(saved, r)
+	default:
+		p.noteSaveFor(saved, r)
 	}
 }
 

@@ -18,7 +18,7 @@ type ID [16]byte
 // Version is what a file holds.
 type Version struct {
 	Content Sum
-	// Theirs is the last content from another device that it was built on, or zero. Saves on
+	// Theirs is the last content from another device that it was built on, as by Sum.In, or zero. Saves on
 	// this device inherit it, so programs on one device never conflict with each other.
 	Theirs Sum
 }
@@ -99,7 +99,7 @@ const (
 )
 
 func (r Record) covers(v Version, harm Harm) bool {
-	return r.Theirs == v.Theirs || r.Content == v.Theirs || r.Content == v.Content || harm == Patch && r.Glanced == v.Theirs
+	return r.Theirs == v.Theirs || v.Theirs.Is(r.Content) || r.Content == v.Content || harm == Patch && r.Glanced == v.Theirs
 }
 
 // Stale reports whether p would destroy a colleague's content that it has not read.

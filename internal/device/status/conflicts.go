@@ -7,6 +7,7 @@ import (
 
 	"vouch/internal/device/entry"
 	"vouch/internal/device/report"
+	"vouch/internal/device/seen"
 	"vouch/internal/device/tree"
 )
 
@@ -53,8 +54,8 @@ func (r *Reporter) IsOwnCopy(copied tree.File) bool {
 
 // MayBeOvertaken reports one whose original holds a colleague's save that is not known to be the one which it lost to.
 func (r *Reporter) MayBeOvertaken(copied tree.File) bool {
-	theirs := uint64(entry.VersionOf(r.core.Get(copied.Folder.Key(copied.ConflictOf)).GetSaved()).Theirs)
-	return copied.Remote != nil && !slices.Contains([]uint64{0, r.word(copied, 0), r.word(copied, 1)}, theirs)
+	theirs := entry.VersionOf(r.core.Get(copied.Folder.Key(copied.ConflictOf)).GetSaved()).Theirs
+	return copied.Remote != nil && theirs != 0 && !theirs.Is(seen.Sum(r.word(copied, 0))) && uint64(theirs) != r.word(copied, 1)
 }
 
 // ConflictCopies leaves out what earlier releases listed for the word in its name.
