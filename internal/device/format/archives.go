@@ -5,6 +5,8 @@ import (
 	"bytes"
 	"errors"
 	"io"
+	"strconv"
+	"strings"
 )
 
 // endOfZip passes over the end of an archive that is stored in this one, whose offsets do not fit.
@@ -34,8 +36,19 @@ func endOf7z(f *file) End {
 	return f.endsAt(header + f.number(little, 12, 8) + f.number(little, 20, 8))
 }
 
+// beginsTar also goes by the header's checksum, since a label and the oldest format have no signature.
 func beginsTar(head string) bool {
-	return head[257:265] == "ustar\x0000" || head[257:265] == "ustar  \x00"
+	if head[257:265] == "ustar\x0000" || head[257:265] == "ustar  \x00" {
+		return true
+	}
+	left, err := strconv.ParseUint(strings.Trim(head[148:156], " \x00"), 8, 32)
+	if err != nil || !strings.Contains(head[148:156], "\x00") {
+		return false
+	}
+	for _, b := range []byte(head[:148] + "        " + head[156:]) {
+		left -= uint64(b)
+	}
+	return left == 0
 }
 
 // endOfTar wants a block of zeros after the last member. Only a walk tells that from a member's own zeros.

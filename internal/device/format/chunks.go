@@ -25,7 +25,7 @@ func endOfChunks(f *file) End {
 	}
 	switch {
 	case end <= f.size:
-	case isStreamed(length):
+	case isStreamed(length), f.is(8, "WAVEfmt ") && isConverted(length, f.number(order, 28, 4)):
 		return Open
 	case end <= f.size+header: // Some writers count the header, or leave out the last padding.
 		for at := int64(12); f.has(at, header) && !f.stopped(); at += at & 1 {
@@ -41,4 +41,17 @@ func endOfChunks(f *file) End {
 func isStreamed(length int64) bool {
 	const near = 1 << 17
 	return slices.ContainsFunc([]int64{0x7f000000, 1 << 31, 1 << 32}, func(limit int64) bool { return length > limit-near && length < limit+near })
+}
+
+// isConverted reports the greatest such length once SoX has scaled it, from a usual rate and frame size to these bytes a second.
+func isConverted(length, perSecond int64) bool {
+	const near, least = 256, 1 << 20
+	for _, rate := range []uint64{8000, 11025, 16000, 22050, 24000, 32000, 44100, 48000, 88200, 96000, 192000} {
+		for _, frame := range []uint64{1, 2, 3, 4, 6, 8, 12} {
+			if scaled := (1<<32 - 1) / frame * uint64(perSecond) / rate; length > least && uint32(length)-uint32(scaled)+near < 2*near {
+				return true
+			}
+		}
+	}
+	return false
 }

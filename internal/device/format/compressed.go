@@ -4,7 +4,6 @@ import (
 	"bufio"
 	"bytes"
 	"errors"
-	"hash/crc32"
 	"io"
 
 	"github.com/klauspost/compress/gzip"
@@ -88,18 +87,6 @@ func endOfBzip2(f *file) End {
 		for bit := 8*(len(tail)-8) + 7; bit >= 0; bit-- {
 			if big.Uint64(tail[bit/8:])<<(bit%8)>>(64-markBits) == mark {
 				return f.streamEndsAt(start+int64(bit+markBits+7)/8+4, bzip2Start)
-			}
-		}
-		return Cut
-	})
-}
-
-func endOfXZ(f *file) End {
-	const footer = 12
-	return f.searchTail(func(tail []byte, start int64) End {
-		for end := len(tail); end >= footer; end-- {
-			if b := tail[end-footer : end]; string(b[10:]) == "YZ" && crc32.ChecksumIEEE(b[4:10]) == little.Uint32(b) {
-				return f.streamEndsAt(start+int64(end), xzStart)
 			}
 		}
 		return Cut

@@ -9,7 +9,7 @@ import (
 // largeBlend begins the files of Blender 5, whose blocks have wider lengths.
 const largeBlend = "BLENDER17-01v"
 
-var beginsBlend = with("BLENDER_v", "BLENDER_V", "BLENDER-v", "BLENDER-V", largeBlend)
+var beginsBlend = regexp.MustCompile(`^(BLENDER[-_][vV]\d{3}|` + largeBlend + `)`).MatchString
 
 func endOfBlend(f *file) End {
 	order, at, header, lengthAt, width := little, int64(12), int64(24), int64(4), int64(4)

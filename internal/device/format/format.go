@@ -45,6 +45,7 @@ type format struct {
 }
 
 var formats = []format{
+	{"tar", beginsTar, endOfTar, false}, // It begins with a name, which may look like any signature.
 	{"PNG", with("\x89PNG\r\n\x1a\n"), endOfPNG, true},
 	{"JPEG", with(jpegStart), endOfJPEG, true},
 	{"PSD", beginsPSD, endOfPSD, true},
@@ -65,7 +66,6 @@ var formats = []format{
 	{"xz", with(xzStart), endOfXZ, false},
 	{"zstd", with(zstdStart, parallelZstdStart), endOfZstd, false},
 	{"LZ4", with(lz4Start), endOfLZ4, false},
-	{"tar", beginsTar, endOfTar, false},
 }
 
 const headSize = 512
@@ -122,7 +122,10 @@ const Small = 64 << 10
 // Telling is a length at which every format but tar can be told. A file that is cut any shorter has none.
 const Telling = 16
 
-var firstPiece = regexp.MustCompile(`([^a-z]a*|^xa*|part)aa$|([^0-9]0*00|\.001)(\.tmp)?$`)
+var (
+	firstPiece = regexp.MustCompile(`([^a-z]a*|^xa*|part)aa$|([^0-9]0*00|\.001)(\.tmp)?$`)
+	fullHour   = regexp.MustCompile(`\d\d\D0+(\.tmp)?$`)
+)
 
 // NamesPiece reports a name that split or an archiver gives to the first piece of a file, which is cut on purpose.
-func NamesPiece(name string) bool { return firstPiece.MatchString(name) }
+func NamesPiece(name string) bool { return firstPiece.MatchString(name) && !fullHour.MatchString(name) }

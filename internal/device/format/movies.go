@@ -6,7 +6,7 @@ import (
 )
 
 // topBoxes are the kinds that a film is made of. Any other that runs past the end is taken for a trailer.
-var topBoxes = strings.Fields("ftyp styp moov mdat moof mfra meta sidx ssix emsg prft free skip wide pnot uuid udta")
+var topBoxes = strings.Fields("ftyp styp moov mdat moof mfra meta sidx ssix emsg prft free skip wide pnot uuid udta mpvd sefd")
 
 // beginsMovie allows for QuickTime's lack of a signature. The size of the first box tells it from text.
 func beginsMovie(head string) bool {
