@@ -75,8 +75,3 @@ func (d Directory) Awaits(name string, awaited bool) bool {
 	journal := d.Journal(name)
 	return journal == Copied || awaited && (journal != Applied || d.InTransaction(name))
 }
-
-// WasCopiedInTransaction reports a database beside a hot rollback journal that was brought in. See IsCopiedInTransaction.
-func (d Directory) WasCopiedInTransaction(name string) bool {
-	return d.LiveJournal(name) == Copied && IsCopiedInTransaction(nil, d.Source(name))
-}

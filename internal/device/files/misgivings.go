@@ -27,7 +27,7 @@ func (c *Core) keepMisgivings(n *node, reasons []string) {
 func (c *Core) noteLateJournal(journal *file) {
 	owner := c.ownerAt(journal.folder, journal.Place)
 	if owner != nil && owner.Agreed != nil && owner.Unsent == nil && owner.Draft == nil && journal.Unsent != nil &&
-		ask(c, owner.folder, owner.Place, database.Directory.WasCopiedInTransaction) {
+		ask(c, owner.folder, owner.Place, database.Directory.Journal) == database.Copied {
 		c.markDoubt(owner, held.LeftItsJournal)
 	}
 }

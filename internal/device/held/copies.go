@@ -19,7 +19,7 @@ var ByIgnoredName = finished.Verdict{Outcome: finished.Doubtful, Reason: "it was
 var Deleted = finished.Verdict{Outcome: finished.Doubtful, Reason: "the program writing it tried to delete it"}
 
 // LeftItsJournal is the reason to mark a database whose journal comes too late to hold it.
-const LeftItsJournal = "it was copied in the middle of a transaction, and left before its SQLite journal came"
+const LeftItsJournal = "it was copied in, and left before its SQLite journal came, without which it is not whole"
 
 // Program is a process, and its place among others.
 type Program struct {

@@ -1,0 +1,19 @@
+# A copied database left without its journal, in silence
+
+**Found by** model testers.
+
+**How it showed.** `cp` of a database with a hot journal, run under `bwrap`, gave a colleague half a transaction. A `-wal` that came 12 s after its database left no mark. On a busy machine a slow `tar` parted the two, which failed `TestADatabaseIsNeverPartedFromItsJournalOnTheWayIn` now and then.
+
+**Causes and fixes.**
+
+| Cause | Fix |
+|---|---|
+| The original was looked for only on the client's own mounts | Its path is translated, by disk and root, to one of those |
+| Only a late rollback journal marked | Any journal that the database needs does. That removes a question from package `database` |
+| A pause of 1 s ended a copier's work, however slow it had been | It may pause for half as long as it has gone on |
+
+**Tried.** Opening the original through `/proc/PID/root` needs the process alive, or a descriptor that keeps its mounts busy. Asking whether the copier still runs reads `/proc` under the core's lock, which can wait for that very lock.
+
+**Cost.** A database in a copy that goes on for 10 s leaves 5 s after its end, not 1.
+
+**Tests.** `issues/copied-databases`, `TestAContainersFileIsFoundAmongTheClientsMounts`, `TestOnlyACopierThatGoesOnMayPauseBeforeTheJournal`.
