@@ -12,7 +12,7 @@
 
 **Cost.** A round trip for the first new file in each folder after an absence, and however long the catch-up takes. A file can still leave if the wait is given up, if it was saved and matched in the seconds before a silent link was seen to be dead, or if the rules can only be shown after this device's own ops: both made that directory, or both changed those rules.
 
-**Tests.** `TestAColleaguesRuleStopsWhatWasQueuedWhileAway`, `TestAQueueLeavesInOrderThoughNewRulesCannotBeFetched`, `TestACommitStaysWithItsCoreDuringAnOutage`.
+**Tests.** `TestAColleaguesRuleStopsWhatWasQueuedWhileAway`, `TestAQueueWaitsInOrderUntilNewRulesCanBeFetched` ([since changed](queued-text-left-though-it-was-made-private.md)), `TestACommitStaysWithItsCoreDuringAnOutage`.
 
 ## Its name is filled at once
 

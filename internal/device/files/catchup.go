@@ -12,7 +12,7 @@ import (
 // A colleague may add a rule while this device is away. So after a start, a pause or an
 // outage, a new file leaves only once its folder's log has been read, and the rules in it.
 
-// No device is kept from sending for good: it gives up a catch-up that stands still, or is very long.
+// A device gives up reading a log that stands still or is very long, which its own queue may be the cause of. It outwaits an outage.
 const (
 	catchUpPatience = 30 * time.Second
 	longestCatchUp  = 10 * time.Minute
@@ -70,25 +70,21 @@ func (c *Core) beginCatchUp(f *folder) {
 
 // hearRules returns once the rules that the servers have now are in force, or it has given up.
 func (c *Core) hearRules(ctx context.Context, f *folder) {
-	ctx, cancel := context.WithTimeout(ctx, longestCatchUp)
+	heads, err := c.heads(ctx, scope{covers: func(other *folder) bool { return other == f }})
+	reading, cancel := context.WithTimeout(ctx, longestCatchUp)
 	defer cancel()
 	patiently := func(step func(context.Context) error) error {
-		ctx, cancel := context.WithTimeout(ctx, catchUpPatience)
+		ctx, cancel := context.WithTimeout(reading, catchUpPatience)
 		defer cancel()
 		return step(ctx)
 	}
-	var heads map[*folder]uint64
-	err := patiently(func(ctx context.Context) (err error) {
-		heads, err = c.heads(ctx, scope{covers: func(other *folder) bool { return other == f }})
-		return err
-	})
 	var seq uint64
 	var paged time.Time
 	for done := false; err == nil && !done; {
 		err = patiently(func(ctx context.Context) error {
 			return c.until(ctx, func() bool {
 				// A rebuild waits for the queue, and takes nothing back from it.
-				done = f.Rebuilding || hasLearned(heads) && !c.rules.AreOnTheirWay(f.shared())
+				done = f.Rebuilding || hasLearned(heads)
 				learned := min(f.Cursor.GetSeq(), heads[f])
 				moved := learned != seq || !c.rebuilder.LastProgress().Equal(paged)
 				seq, paged = learned, c.rebuilder.LastProgress()
@@ -96,7 +92,8 @@ func (c *Core) hearRules(ctx context.Context, f *folder) {
 			})
 		})
 	}
-	if err == nil {
+	areRead := func() bool { return f.Rebuilding || c.isOffline(f) || !c.rules.AreAwaited(f.shared()) }
+	if err == nil && c.until(ctx, areRead) == nil {
 		c.heedUnshownRules(ctx, f)
 	}
 }

@@ -35,7 +35,7 @@ func TestAColleaguesRuleStopsWhatWasQueuedWhileAway(t *testing.T) {
 	}
 }
 
-func TestAQueueLeavesInOrderThoughNewRulesCannotBeFetched(t *testing.T) {
+func TestAQueueWaitsInOrderUntilNewRulesCanBeFetched(t *testing.T) {
 	inBubble(t, func(t *testing.T, s *servers) {
 		a, b := s.join("a"), s.join("b")
 		a.write("marker", "0")
@@ -45,15 +45,17 @@ func TestAQueueLeavesInOrderThoughNewRulesCannotBeFetched(t *testing.T) {
 		b.wait()
 		s.log[len(s.log)-1].Blocks = nil
 		a.write("data", "1")
+		a.write("site.pem", "secret")
 		a.write("marker", "1")
 		time.Sleep(time.Minute)
 		fetchable := make(chan struct{})
-		defer close(fetchable)
 		a.beforeFetch = func(wire.Hash) { <-fetchable }
 		a.connect()
-		time.Sleep(10 * time.Second)
-		require.Equal(t, "0", b.read("marker"))
-		time.Sleep(time.Minute)
+		time.Sleep(time.Hour)
+		marker := b.read("marker")
+		close(fetchable)
+		require.Equal(t, "0", marker)
+		requireNoLeak(a, b)
 		require.Equal(t, "1", b.read("data"))
 		require.Equal(t, "1", b.read("marker"))
 	})

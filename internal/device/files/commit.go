@@ -18,6 +18,8 @@ func (c *Core) NextCommit(ctx context.Context) (*wire.CommitRequest, error) {
 		var durable bool
 		c.locked(func() {
 			c.catchUpToSend()
+			c.rules.Sift()
+			c.compactQueues()
 			if commit = c.takeSound(); commit != nil {
 				restored, cursor = c.restores.Known(commit.Ops[0].folder.shared()), commit.Ops[0].folder.Cursor
 				vacancies, durable = c.vacancies, !slices.ContainsFunc(commit.Ops, func(o *op) bool { return o.pushed > c.durableOps })
@@ -87,11 +89,21 @@ func (c *Core) send(commit *outbox.Commit[*op]) *wire.CommitRequest {
 	return request
 }
 
+// MayCommit is asked before each try to send a commit. One that is refused is answered with no reply.
+func (c *Core) MayCommit(request *wire.CommitRequest) bool {
+	c.mu.Lock()
+	defer c.unlock()
+	c.rules.Sift()
+	f := c.folderWithID(request.Folder).shared()
+	return !slices.ContainsFunc(request.Ops, func(o *wire.Op) bool { return c.rules.Withholds(f.Key(o.File)) })
+}
+
 // FinishCommit takes the reply, which may name missing blocks. A nil reply offers
 // the same ops again at once, so back off before passing it.
 func (c *Core) FinishCommit(request *wire.CommitRequest, reply *wire.CommitReply) {
 	c.mu.Lock()
 	defer c.unlock()
+	defer c.rules.Sift()
 	c.announceChange() // Some wait for the queue to be asked, though the index may have no change for them.
 	f, answered := c.folderWithID(request.Folder), c.outbox.Finish(request, reply)
 	if c.stopped.Store(f.shared()); answered {

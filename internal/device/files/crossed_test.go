@@ -113,7 +113,7 @@ func (c *medley) converge() {
 func TestEveryFsyncedSaveOutlastsAnyMixOfFeaturesAndOrders(t *testing.T) {
 	eachOfSeeds(t, 60, func(t *testing.T, s *servers, random *rand.Rand) {
 		c := &medley{servers: s, random: random, members: []*member{s.join("A"), s.join("B")}, owed: map[string]string{}}
-		c.members[0].write(rulesName, "*.o\n") // For two first ones, see TestRulesThatLostARaceAndWereEditedHoldUpNothing.
+		c.members[0].write(rulesName, "*.o\n")
 		c.converge()
 		c.work(true)
 		c.converge()
@@ -192,17 +192,15 @@ func TestRulesThatLostARaceAndWereEditedHoldUpNothing(t *testing.T) {
 		b.disconnect()
 		a.write(rulesName, "*.o\n")
 		a.wait()
-		b.write(rulesName, "*.o\n")
+		b.write(rulesName, "*.a\n")
 		time.Sleep(time.Minute)
+		b.write(".doc.o", "private")
 		b.write(".doc", "work")
 		b.write(rulesName, "*.b\n")
 		b.connect()
 		time.Sleep(time.Hour)
-		var fault error
-		if a.tree()[".doc"] != "work" {
-			fault = errors.New("the folder is stuck")
-		}
-		known.Fails(t, "the folder is stuck", fault)
+		require.Equal(t, "work", a.tree()[".doc"])
+		require.NotContains(t, a.tree(), ".doc.o")
 	})
 }
 

@@ -14,12 +14,15 @@ func (c *Core) newErrands() *errand.List {
 
 // quarantineSaved keeps a save that is about to leave the folder. Its bytes are not freed until they are copied.
 func (c *Core) quarantineSaved(e *file, aside *entry.Aside) {
-	version := c.openWhole(e)
+	c.quarantineStored(e.folder, c.openWhole(e), e.LastWhole(), aside)
+}
+
+func (c *Core) quarantineStored(f *folder, version *content.Version, saved *entry.Stored, aside *entry.Aside) {
 	if version == nil {
 		return
 	}
 	job := &errand.Errand{Aside: aside.CloneVT(), ID: c.newID(), Version: version}
-	job.Folder, job.Saved = e.folder.Id, e.LastWhole().CloneVT()
+	job.Folder, job.Saved = f.Id, saved.CloneVT()
 	if c.rounds.Live(job.Saved.Version) == nil {
 		job.Saved.Version = 0
 	}

@@ -33,6 +33,10 @@ func TestBlocksLeaveEarlyOnlyIfNothingMayYetKeepTheirFile(t *testing.T) {
 			a.t.Cleanup(a.open(rulesName, os.O_WRONLY|os.O_APPEND).write("#").close)
 			return a.open("film.mov", overwrite)
 		}},
+		"mkdtemp": {open: func(a *member) *openFile {
+			a.mkdir("tmpk2j_x8qa")
+			return a.open("tmpk2j_x8qa/out", overwrite)
+		}},
 		"a rewrite": {open: func(a *member) *openFile {
 			sort := a.tool("sort")
 			sort.read("old.dump")

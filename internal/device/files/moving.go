@@ -39,6 +39,7 @@ func (v forMoves) IsInDoubt(f *tree.Folder) bool       { return f.Member && ownF
 func (v forMoves) WantReview()                         { v.c.attend.raise() }
 
 func (v forMoves) Unqueue(k tree.Key) bool {
+	v.c.rules.KeepBack(v.Get(k))
 	v.c.unqueueSaves(v.file(k))
 	return !v.IsQueued(k) && v.Get(k).Remote == nil
 }
@@ -72,7 +73,7 @@ func (v forMoves) Release(k tree.Key, fate moving.Fate) {
 	ops := v.c.queued[ownKey(k)]
 	o := ops[len(ops)-1]
 	v.c.changeOp(o, func() {
-		if o.Op.Moved = fate == moving.Arrived; fate == moving.Lost && o.Op.Kind != wire.Kind_DIRECTORY {
+		if o.Op.Moved = fate == moving.Arrived; fate == moving.Lost && !v.Get(k).GetRemote().GetDeleted() && o.Op.Kind != wire.Kind_DIRECTORY {
 			o.Op.Parent = noRevision
 			v.c.notify(tree.PathOfOp(v, o.view()), "a move to another folder deleted it, but it came or changed after the copying, or its copy was discarded or lost, so it has come back")
 		}

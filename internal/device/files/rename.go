@@ -182,6 +182,7 @@ func (c *Core) move(p Process, e *file, place *wire.Place) {
 		if m.Evidence.Step == settle.Backup {
 			e.UnsyncedIn = new(c.cfg.Boot) // Should its new name be ignored.
 		}
-		c.publish(e, replacesEqual || e.Vacated() && c.isTakenBack(e))
+		isTakenBack := e.Vacated() && e.Remote == nil && m.Evidence.Step != settle.Backup && c.leavesSync(e, place)
+		c.publish(e, replacesEqual || isTakenBack)
 	}
 }

@@ -1,7 +1,10 @@
 package files
 
 import (
+	"slices"
+
 	"vouch/internal/device/content"
+	"vouch/internal/device/entry"
 	"vouch/internal/device/report"
 	"vouch/internal/device/rulebook"
 	"vouch/internal/device/tree"
@@ -42,6 +45,24 @@ func (v forRules) AwaitsRevision(shared *tree.Folder, place *wire.Place) bool {
 	return c.namesUnknown(f) || coming && len(c.queued[k]) == 0 && !c.excused(k)
 }
 
+func (v forRules) AwaitedOp(f *tree.Folder, place *wire.Place) uint64 {
+	k := f.Key(v.c.claims[spotOf(ownFolder(f), place)])
+	for left := len(v.c.incoming); left >= 0 && k.ID != 0; left, k.ID = left-1, v.c.incoming[ownKey(k)].blocker {
+		if v.IsQueued(k) {
+			return v.LastOp(k).Position
+		}
+	}
+	return 0
+}
+
+func (v forRules) IsHeldUp(f *tree.Folder, position uint64) bool {
+	return ownFolder(f).queue.Waiting.Blocks(position)
+}
+
+func (v forRules) Quarantine(o tree.Op, path, reason string) {
+	v.c.quarantineStored(ownFolder(o.Folder), v.c.bytesOf(o.Owner.(*op)), o.Save(), &entry.Aside{Path: path, Reason: reason})
+}
+
 func (v forRules) DraftOf(k tree.Key) (*content.Draft, uint64) {
 	if n := v.c.byEntry[ownKey(k)]; n != nil && n.work != nil {
 		return n.work.draft, n.work.Changes
@@ -51,12 +72,21 @@ func (v forRules) DraftOf(k tree.Key) (*content.Draft, uint64) {
 
 func (v view) IsCompanion(k tree.Key) bool { return v.c.isCompanion(v.file(k)) }
 
-func (v forRules) Unqueue(f *tree.Folder, ids map[uint64]bool, matches func(tree.Op) bool) {
-	v.c.unqueue(ownFolder(f), ids, matches)
+func (v forRules) LeaveOnlyDeletion(k tree.Key) {
+	ops := slices.Clone(v.c.queued[ownKey(k)])
+	deletion := ops[len(ops)-1]
+	for _, o := range ops[:len(ops)-1] {
+		if !o.IsUntried() {
+			v.c.changeOp(deletion, func() { deletion.Op.Parent = o.Op.Id })
+		}
+		v.c.drop(o)
+	}
+	v.c.uncompacted[deletion.folder] = max(v.c.uncompacted[deletion.folder], deletion.Position)
 }
 
 func (v forRules) GiveUpTurn(k tree.Key) {
 	v.c.setTurn(v.file(k), 0)
+	v.c.postponed.GiveUpTurns(v.Get(k))
 	v.c.wakeBlocked(ownKey(k))
 }
 

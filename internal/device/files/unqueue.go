@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"vouch/internal/device/entry"
-	"vouch/internal/device/outbox"
 	"vouch/internal/device/settle"
 	"vouch/internal/device/tree"
 	"vouch/internal/wire"
@@ -12,44 +11,20 @@ import (
 
 // A file that is queued but has never left does not sync yet, so a new rule still stops it, and so does a move to an ignored place.
 
-// unqueue takes some new entries back, and keeps them here. If the servers turn out to have one, rejoin deals with it.
-func (c *Core) unqueue(f *folder, matched map[uint64]bool, matches func(tree.Op) bool) {
-	named := map[uint64]int{} // A directory stays while other ops name it.
-	for _, o := range f.queue.Ops {
-		if o.State != outbox.Gone {
-			named[o.Op.Place.GetDirectory()]++
-		}
+// Unqueue leaves it to rejoin if the servers turn out to have the entry.
+func (v forRules) Unqueue(k tree.Key, matches func(tree.Op) bool) {
+	c, e, last := v.c, v.file(k), v.LastOp(k)
+	if e.exists() {
+		c.postponed.TakeBack(v.OpsOf(k), matches)
 	}
-	isOut := func(o *op) bool {
-		return o.State == outbox.Sent || o.State == outbox.Answered || o.State == outbox.Failing
+	if c.dropAll(ownKey(k)); e != nil {
+		e.Ignored = last.Op.Place.EqualVT(e.Place) && matches(last)
+		c.makeNew(e)
+		c.watchNames(e)
 	}
-	for _, kinds := range [][]wire.Kind{{wire.Kind_FILE, wire.Kind_SYMLINK}, {wire.Kind_DIRECTORY}} {
-		for _, first := range slices.Backward(f.queue.Ops) {
-			if !matched[first.Entry] || !slices.Contains(kinds, first.Op.Kind) || named[first.Entry] > 0 {
-				continue
-			}
-			ops, e := slices.Clone(c.queued[first.key()]), c.get(first.key())
-			if len(ops) == 0 || ops[0] != first || slices.ContainsFunc(ops, isOut) || e != nil && e.Remote != nil {
-				continue
-			}
-			if e.exists() {
-				c.postponed.TakeBack(view{c}.OpsOf(e.shared()), matches)
-			}
-			for _, o := range ops {
-				named[o.Op.Place.GetDirectory()]--
-				c.drop(o)
-			}
-			if e != nil {
-				last := ops[len(ops)-1]
-				e.Ignored = last.Op.Place.EqualVT(e.Place) && matches(last.view())
-				c.makeNew(e)
-				c.watchNames(e)
-			}
-		}
-	}
-	f.queue.Compact(len(f.queue.Ops))
-	c.hashIfNext(f)
 }
+
+func (v forRules) Compact() { v.c.compactQueues() }
 
 // unqueueSaves drops the ops of a file that is about to be deleted for having become ignored, if none has left.
 // The deletion still goes, since an earlier run may have sent them. It does nothing to a file that the servers lack.

@@ -35,10 +35,18 @@ func (j *Judge) MayLeaveEarly(n Inode) bool {
 	return !j.mayBeRenamed(e) && !j.rules.AreBeingWritten(e) && j.AwaitedJob(e) == nil && !j.mayAwaitJob(e, n.Draft())
 }
 
-// mayBeRenamed reports a new file whose name may not be the one that the rules are to judge.
+// mayBeRenamed reports a new file whose path may not be the one that the rules are to judge.
 func (j *Judge) mayBeRenamed(e tree.File) bool {
-	name := string(e.Place.Name)
-	return settle.IsTemporary(name) || sharing.Temporary(name) || sharing.Stem(name) != "" || j.HasUniqueName(e) || j.rules.ExtendsKeptName(e)
+	for above := tree.Parent(j.core, e); above.GetPlace() != nil; above = tree.Parent(j.core, above) {
+		if looksTemporary(string(above.Place.Name)) {
+			return true
+		}
+	}
+	return looksTemporary(string(e.Place.Name)) || j.HasUniqueName(e) || j.rules.ExtendsKeptName(e)
+}
+
+func looksTemporary(name string) bool {
+	return settle.IsTemporary(name) || sharing.Temporary(name) || sharing.Stem(name) != ""
 }
 
 // mayAwaitJob is AwaitJob for a draft, whose programs may or may not end with it.

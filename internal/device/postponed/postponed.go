@@ -135,19 +135,15 @@ func (p *Saves) admit(e tree.File, at *wire.Place) (turn uint64, isKept bool) {
 
 // TakeBack takes a new file's ops, which are about to be dropped for a rule. It keeps the saves since the last name that the rule matches.
 func (p *Saves) TakeBack(ops []tree.Op, matches func(tree.Op) bool) {
-	var saved *entry.Stored
-	free := len(ops)
-	for free > 0 && !matches(ops[free-1]) {
-		free--
+	for save, o := range rulebook.Unmatched(ops, matches) {
+		p.keep(o.Key(), save.Save(), o.Op.Place, o.Position, &entry.Postponed{Temporary: settle.IsTemporary(string(o.Op.Place.Name))})
 	}
-	for i, o := range ops {
-		if o.Bytes != nil {
-			saved = o.Bytes.CloneVT()
-			saved.Attributes, saved.Content, saved.Resumed, saved.Doubt = o.Op.Attributes, o.Op.Content, o.Op.Resumed, o.Op.Doubt
-		}
-		if saved.GetVersion()|saved.GetBody() != 0 && (i == free || i > free && o.Bytes != nil) {
-			p.keep(o.Key(), saved, o.Op.Place, o.Position, &entry.Postponed{Temporary: settle.IsTemporary(string(o.Op.Place.Name))})
-		}
+}
+
+// GiveUpTurns keeps a file's earlier saves from holding up its folder.
+func (p *Saves) GiveUpTurns(e tree.File) {
+	for _, s := range p.of(e) {
+		p.giveUpTurn(s)
 	}
 }
 

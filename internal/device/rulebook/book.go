@@ -24,6 +24,10 @@ type Core interface {
 	tree.Host
 	// AwaitsRevision reports whether a place may be about to get a file, or a revision of one, from the servers.
 	AwaitsRevision(*tree.Folder, *wire.Place) bool
+	// AwaitedOp returns the position of this device's op after which alone that can be shown, or zero.
+	AwaitedOp(*tree.Folder, *wire.Place) uint64
+	// IsHeldUp reports whether the op at a position waits for a change that is not queued yet.
+	IsHeldUp(f *tree.Folder, position uint64) bool
 	// DraftOf returns a file's draft or nil, and how often that has changed.
 	DraftOf(tree.Key) (_ *content.Draft, changes uint64)
 	// IsCompanion reports a file that a database keeps beside it.
@@ -33,8 +37,14 @@ type Core interface {
 	// ComesOfPrivate reports whether a new file's program may have made it from an ignored one.
 	ComesOfPrivate(e tree.File, hasNamesake bool) bool
 
-	// Unqueue takes back some new entries' ops. Those whose last op matches stay here.
-	Unqueue(f *tree.Folder, ids map[uint64]bool, matches func(tree.Op) bool)
+	// Unqueue takes back a new entry's ops. If the last one matches, it stays here.
+	Unqueue(k tree.Key, matches func(tree.Op) bool)
+	// Compact frees the turns of dropped ops.
+	Compact()
+	// LeaveOnlyDeletion drops the other ops of a new entry. That one still goes, since an earlier try may have sent them.
+	LeaveOnlyDeletion(tree.Key)
+	// Quarantine keeps the save of an op that is about to be dropped.
+	Quarantine(o tree.Op, path, reason string)
 	// GiveUpTurn keeps a new file from holding up its folder.
 	GiveUpTurn(tree.Key)
 }
@@ -52,17 +62,19 @@ type Book struct {
 	folders map[*tree.Folder]*folder
 	// undecided holds the new files that wait for rules to be read, which it names, or to stand.
 	undecided map[tree.Key]*rulesFile
+	unsifted  map[*tree.Folder]bool
 }
 
 // folder is a folder's own rules, and those of its subdirectories.
 type folder struct {
 	top    *rulesFile
 	nested map[uint64]*rulesFile
+	kept   *traces // Since the last Sift.
 }
 
 // New returns a Book with no folders.
 func New(core Core, ix *index.Index, tables Tables, stopwatch clock.Clock) *Book {
-	return &Book{core: core, index: ix, tables: tables, now: stopwatch, folders: map[*tree.Folder]*folder{}, undecided: map[tree.Key]*rulesFile{}}
+	return &Book{core: core, index: ix, tables: tables, now: stopwatch, folders: map[*tree.Folder]*folder{}, undecided: map[tree.Key]*rulesFile{}, unsifted: map[*tree.Folder]bool{}}
 }
 
 // IsFileAt reports the place of an ignore file.
@@ -133,6 +145,7 @@ func (b *Book) isForgotten(r *rulesFile) bool { return b.in(r.directory) != r }
 
 // Resume finishes what a crash may have cut short.
 func (b *Book) Resume(f *tree.Folder) {
+	b.unsifted[f] = true
 	for _, r := range b.all(f) {
 		if len(r.rules.Former) > 0 {
 			b.change(r, r.rules)
@@ -163,7 +176,9 @@ func (b *Book) change(r *rulesFile, rules sharing.Rules) {
 // Changed reloads the rules before the call that changed them returns, so that they apply to the very next file.
 func (b *Book) Changed(change tree.Change) {
 	e, from := change.After, change.Before.Place
-	b.watchCopies(e, from)
+	if b.watchCopies(e, from); from == nil && e.IsPrivate() && e.Saved.GetWasShared() {
+		b.KeepBack(e)
+	}
 	for _, place := range []*wire.Place{from, e.Place} {
 		if !IsFileAt(place) {
 			continue

@@ -1,6 +1,8 @@
 package rulebook
 
 import (
+	"iter"
+	"slices"
 	"strings"
 
 	"vouch/internal/device/ignore"
@@ -40,9 +42,69 @@ func (b *Book) newEntries(f *tree.Folder, matches func(tree.Op) bool) map[uint64
 }
 
 func (b *Book) unqueue(f *tree.Folder, matches func(tree.Op) bool) {
+	matches = b.withKin(f, matches)
 	if matched := b.newEntries(f, matches); len(matched) > 0 && !f.Rebuilding {
-		b.core.Unqueue(f, matched, matches)
+		for id := range matched {
+			if matches(b.core.LastOp(f.Key(id))) {
+				b.withhold(f.Key(id))
+			}
+		}
+		b.takeBack(f, matched, matches)
 	}
+}
+
+// Unmatched yields a new file's saves since the last of its names that a rule matches, each with the op that first gave it such a name.
+func Unmatched(ops []tree.Op, matches func(tree.Op) bool) iter.Seq2[tree.Op, tree.Op] {
+	return func(yield func(save, named tree.Op) bool) {
+		free, last := len(ops), -1
+		for free > 0 && !matches(ops[free-1]) {
+			free--
+		}
+		for i, o := range ops {
+			if o.Bytes != nil {
+				last = i
+			}
+			if last >= 0 && ops[last].Bytes.Version|ops[last].Bytes.Body != 0 && (i == free || i > free && i == last) && !yield(ops[last], o) {
+				return
+			}
+		}
+	}
+}
+
+const droppedReason = "unsent: its file was deleted, and an ignore rule then stopped its saves"
+
+// takeBack drops the ops of some new entries, unless one is out. Nothing else has a deleted file's saves under the names that do not match.
+func (b *Book) takeBack(f *tree.Folder, ids map[uint64]bool, matches func(tree.Op) bool) {
+	queue, named := slices.Collect(b.core.Queue(f, 0)), map[uint64]int{} // A directory stays while other ops name it.
+	for _, o := range queue {
+		if o.State != outbox.Gone {
+			named[o.Op.Place.GetDirectory()]++
+		}
+	}
+	isOut := func(o tree.Op) bool {
+		return o.State == outbox.Sent || o.State == outbox.Answered || o.State == outbox.Failing
+	}
+	for _, directories := range []bool{false, true} {
+		for _, first := range slices.Backward(queue) {
+			if !ids[first.Entry] || first.Op.Verb != wire.Op_CREATE || (first.Op.Kind == wire.Kind_DIRECTORY) != directories || named[first.Entry] > 0 {
+				continue
+			}
+			ops, e := b.core.OpsOf(first.Key()), b.core.Get(first.Key())
+			if len(ops) == 0 || ops[0].Pending != first.Pending || slices.ContainsFunc(ops, isOut) || e.GetRemote() != nil {
+				continue
+			}
+			for _, o := range ops {
+				named[o.Op.Place.GetDirectory()]--
+			}
+			if !e.Exists() {
+				for save, at := range Unmatched(ops, matches) {
+					b.core.Quarantine(save, tree.PathOfOp(b.core, at), droppedReason)
+				}
+			}
+			b.core.Unqueue(first.Key(), matches)
+		}
+	}
+	b.core.Compact()
 }
 
 // Heed applies to the queue the text of a directory's ignore file that cannot be shown yet.

@@ -22,6 +22,20 @@ func (b *Book) isOnItsWay(r *rulesFile) bool { return b.isUnread(r) && r.problem
 // AreOnTheirWay reports whether some of a folder's rules will be read with no help from a person.
 func (b *Book) AreOnTheirWay(f *tree.Folder) bool { return slices.ContainsFunc(b.all(f), b.isOnItsWay) }
 
+// AreAwaited reports whether a folder's queue can wait for some of them, and has those read.
+func (b *Book) AreAwaited(f *tree.Folder) bool {
+	return slices.ContainsFunc(b.all(f), func(r *rulesFile) bool { return r.problem == nil && b.pursue(r) && b.core.AwaitedOp(f, r.place) == 0 })
+}
+
+// pursue is isUnread, and begins to read what can be.
+func (b *Book) pursue(r *rulesFile) bool {
+	unread := b.isUnread(r)
+	if unread && !b.hasRead(r) && !r.loading.IsHeld() && !b.saved(r).IsComing() {
+		b.core.Spawn(func() { b.load(r) })
+	}
+	return unread
+}
+
 // unreadAbove returns rules that a new entry must wait for, or nil. They do not wait for themselves.
 func (b *Book) unreadAbove(e tree.File) *rulesFile {
 	for r, path := range b.above(e.Folder, e.Place) {
@@ -51,12 +65,12 @@ func (b *Book) Retry() {
 	unread := map[*rulesFile]bool{nil: false}
 	for k, r := range b.undecided {
 		if _, asked := unread[r]; !asked {
-			if unread[r] = b.isUnread(r); unread[r] && !b.hasRead(r) && !r.loading.IsHeld() && !b.saved(r).IsComing() {
-				b.core.Spawn(func() { b.load(r) })
-			}
+			unread[r] = b.pursue(r)
 		}
 		if !unread[r] {
 			keys = append(keys, k)
+		} else if b.core.Get(k).Entry != nil && b.core.IsHeldUp(k.Folder, b.core.AwaitedOp(k.Folder, r.place)) {
+			b.core.GiveUpTurn(k) // Its rules come only after an op that it holds up.
 		}
 	}
 	if len(keys) > 0 {

@@ -62,6 +62,11 @@ func (s linkedSource) NextCommit(ctx context.Context) (request *wire.CommitReque
 	return nil, ctx.Err()
 }
 
+func (s linkedSource) MayCommit(request *wire.CommitRequest) bool {
+	gate, has := s.Source.(gated)
+	return !has || gate.MayCommit(request)
+}
+
 // recalling gives a commit no reply once the device is offline, as a pause does.
 type recalling struct {
 	Gateway

@@ -2,12 +2,14 @@ package syncer
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"sync/atomic"
 	"time"
 
 	"vouch/internal/blockcodec"
 	"vouch/internal/clock"
+	"vouch/internal/link"
 	"vouch/internal/rpc"
 	"vouch/internal/stack"
 	"vouch/internal/wire"
@@ -54,6 +56,11 @@ func (s *Sender) Run(ctx context.Context, source Source) {
 	run.workers.Wait()
 }
 
+// gated is a Source that may come to keep what it has offered.
+type gated interface {
+	MayCommit(*wire.CommitRequest) bool
+}
+
 // sendCommits sends each commit as soon as it is offered, except in a burst.
 func (s *Sender) sendCommits(run *session, source Source) {
 	var burst pace
@@ -67,12 +74,17 @@ func (s *Sender) sendCommits(run *session, source Source) {
 		run.workers.Go(func() {
 			stack.Reserve()
 			var reply *wire.CommitReply
-			began := time.Now()
+			began, ctx := time.Now(), run.ctx
+			if gate, has := source.(gated); has {
+				ctx = link.WithPermit(ctx, func() bool { return gate.MayCommit(request) })
+			}
 			if request.Number > 0 { // If it fails it is sent again, and meets its error as the first of a series.
-				reply, _ = s.commit(run.ctx, request)
+				reply, _ = s.commit(ctx, request)
 			} else {
-				_ = s.problems.attempt(run.ctx, task{request.Folder, committing}, func(ctx context.Context) (err error) {
-					reply, err = s.commit(ctx, request)
+				_ = s.problems.attempt(ctx, task{request.Folder, committing}, func(ctx context.Context) (err error) {
+					if reply, err = s.commit(ctx, request); errors.Is(err, link.ErrWithdrawn) {
+						return nil
+					}
 					return unlessDeferred(source, request.Folder, err)
 				})
 			}

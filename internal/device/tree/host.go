@@ -39,6 +39,13 @@ func (o Op) Key() Key { return o.Folder.Key(o.Entry) }
 // SavesContent reports the save of a file or a link.
 func (o Op) SavesContent() bool { return o.Op.Content != nil }
 
+// Save returns what an op that has bytes stores.
+func (o Op) Save() *entry.Stored {
+	saved := o.Bytes.CloneVT()
+	saved.Attributes, saved.Content, saved.Resumed, saved.Doubt = o.Op.Attributes, o.Op.Content, o.Op.Resumed, o.Op.Doubt
+	return saved
+}
+
 // LeavesName reports a move or a deletion.
 func (o Op) LeavesName() bool { return o.Op.Verb == wire.Op_MOVE || o.Op.Verb == wire.Op_DELETE }
 

@@ -1,0 +1,156 @@
+package rulebook
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"vouch/internal/clock"
+	"vouch/internal/device/entry"
+	"vouch/internal/device/outbox"
+	"vouch/internal/device/seen"
+	"vouch/internal/device/sharing"
+	"vouch/internal/device/timings"
+	"vouch/internal/device/tree"
+	"vouch/internal/wire"
+)
+
+// What stays here takes with it the other new entries that have its text: its backups and links, and the files that went into it.
+// An op that a commit has cannot be taken back. It is withheld: no further try sends it, and it is taken back when that commit returns.
+
+// traces are those that files leave in a queue when they come to stay here.
+type traces struct {
+	ids  map[uint64]bool
+	sums map[seen.Sum]bool
+}
+
+func (t traces) note(content *wire.Content) {
+	if content.GetSize() > 0 {
+		t.sums[entry.SumOf(content)] = true
+	}
+}
+
+// KeepBack hears that what an entry holds is to stay here, before its ops are dropped.
+func (b *Book) KeepBack(e tree.File) {
+	own := b.folders[e.Folder]
+	if own.kept == nil {
+		own.kept = &traces{map[uint64]bool{}, map[seen.Sum]bool{}}
+		b.core.Spawn(func() { // One search of the queue serves a burst of moves.
+			clock.Sleep(b.core.Context(), timings.Temporary)
+			b.core.Locked(b.Sift)
+		})
+	}
+	own.kept.ids[e.ID], own.kept.ids[e.Ino()] = true, true
+	own.kept.note(e.Saved.GetContent())
+	for _, o := range b.core.OpsOf(e.Key) {
+		own.kept.note(o.Op.Content)
+	}
+	b.unsifted[e.Folder] = true
+}
+
+// withKin extends what matches to the backups and links of the new entries that it keeps.
+func (b *Book) withKin(f *tree.Folder, matches func(tree.Op) bool) func(tree.Op) bool {
+	kept, links := map[uint64]bool{}, map[uint64]bool{}
+	for id := range b.newEntries(f, matches) {
+		if e := b.core.Get(f.Key(id)); e.Exists() && !e.IsDir() && e.Remote == nil && matches(b.core.LastOp(e.Key)) {
+			kept[id], links[e.Link] = true, e.Link != 0
+			b.KeepBack(e)
+		}
+	}
+	if len(kept) == 0 {
+		return matches
+	}
+	return func(o tree.Op) bool {
+		name := string(o.Op.Place.GetName())
+		original := cmp.Or(sharing.Original(name), sharing.Stem(name))
+		return matches(o) || links[b.core.Get(o.Key()).GetLink()] || original != "" && kept[b.core.At(f, tree.PlaceIn(o.Op.Place.Directory, original)).ID]
+	}
+}
+
+// Withholds reports an entry whose ops no commit may send any more.
+func (b *Book) Withholds(k tree.Key) bool {
+	return b.unsifted[k.Folder] && b.index.Get(b.tables.Late.In(k.Folder, lateWithheld, k.ID)) != nil
+}
+
+// withhold reports whether an entry has to wait for a commit's return.
+func (b *Book) withhold(k tree.Key) (waits bool) {
+	has := func(state outbox.State) bool {
+		return b.core.HasOp(k, func(o tree.Op) bool { return o.State == state })
+	}
+	var row []byte
+	if waits = has(outbox.Sent) && !has(outbox.Answered); waits {
+		row, b.unsifted[k.Folder] = tree.Present, true
+	}
+	tree.SetRow(b.index, b.tables.Late.In(k.Folder, lateWithheld, k.ID), row)
+	return waits
+}
+
+// Sift runs before a commit is taken or tried, and after it has returned.
+func (b *Book) Sift() {
+	for _, f := range b.core.Folders() {
+		if len(b.unsifted) == 0 {
+			return
+		} else if b.unsifted[f] {
+			b.sift(f)
+		}
+	}
+}
+
+func (b *Book) sift(f *tree.Folder) {
+	delete(b.unsifted, f)
+	own, living := b.folders[f], map[uint64]bool{}
+	kept := cmp.Or(own.kept, &traces{map[uint64]bool{}, map[seen.Sum]bool{}})
+	own.kept = nil
+	for _, id := range tree.LastParts(b.index, b.tables.Late.In(f, lateWithheld)) {
+		if k := f.Key(id); !b.withhold(k) {
+			if kept.ids[id] = true; b.core.Get(k).GetAgreed() != nil {
+				living[id] = true
+			}
+		}
+	}
+	if f.Rebuilding || len(kept.ids) == 0 {
+		return
+	}
+	if b.dropDeleted(f, *kept); len(living) > 0 {
+		b.takeBack(f, living, func(tree.Op) bool { return true })
+	}
+}
+
+// dropDeleted drops the saves and names of the entries that were made and deleted in the queue, and that went into what is kept or lay in it.
+func (b *Book) dropDeleted(f *tree.Folder, kept traces) {
+	var deletions []tree.Op
+	named := map[uint64]int{} // A directory stays while other ops name it.
+	for o := range b.core.Queue(f, 0) {
+		if o.State == outbox.Gone {
+			continue
+		} else if o.Op.Verb != wire.Op_DELETE {
+			named[o.Op.Place.GetDirectory()]++
+		} else if e := b.core.Get(o.Key()); e.GetRemote() == nil && e.GetAgreed() == nil {
+			deletions = append(deletions, o)
+		}
+	}
+	stillHere := maps.Clone(kept.sums)
+	for _, deletion := range slices.Backward(deletions) {
+		ops := b.core.OpsOf(deletion.Key())
+		isKept := kept.ids[deletion.Entry] || kept.ids[deletion.Op.Place.GetDirectory()]
+		if isKept || slices.ContainsFunc(ops, func(o tree.Op) bool { return kept.sums[entry.SumOf(o.Op.Content)] }) {
+			kept.ids[deletion.Entry] = true
+			for _, o := range ops {
+				if kept.note(o.Op.Content); !isKept && o.Bytes != nil && o.Op.Content.GetSize() > 0 && !stillHere[entry.SumOf(o.Op.Content)] {
+					b.core.Quarantine(o, tree.PathOfOp(b.core, o), droppedReason)
+				}
+			}
+		}
+	}
+	for _, deletion := range deletions {
+		ops := b.core.OpsOf(deletion.Key())
+		hasLeft := func(o tree.Op) bool { return o.State > outbox.Sent || o.Resent != nil }
+		if !kept.ids[deletion.Entry] || ops[0].Op.Verb != wire.Op_CREATE || slices.ContainsFunc(ops, hasLeft) || b.withhold(deletion.Key()) || named[deletion.Entry] > 0 {
+			continue
+		}
+		for _, o := range ops[:len(ops)-1] {
+			named[o.Op.Place.GetDirectory()]--
+		}
+		b.core.LeaveOnlyDeletion(deletion.Key())
+	}
+}
