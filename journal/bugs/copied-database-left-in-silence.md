@@ -10,10 +10,10 @@
 |---|---|
 | The original was looked for only on the client's own mounts | Its path is translated, by disk and root, to one of those |
 | Only a late rollback journal marked | Any journal that the database needs does. That removes a question from package `database` |
-| A pause of 1 s ended a copier's work, however slow it had been | It may pause for half as long as it has gone on |
+| A pause of 1 s ended a copier's work, however slow it had been | It may pause for as long as it has gone on, less 4 s |
 
-**Tried.** Opening the original through `/proc/PID/root` needs the process alive, or a descriptor that keeps its mounts busy. Asking whether the copier still runs reads `/proc` under the core's lock, which can wait for that very lock.
+**Tried.** A pause of half the copy's time delayed brief copies too, and broke `TestACopiedDatabaseSettlesOnlyWhileItsCopierWorks`. Opening the original through `/proc/PID/root` needs the process alive, or a descriptor that keeps its mounts busy. Asking whether the copier still runs reads `/proc` under the core's lock, which can wait for that very lock.
 
-**Cost.** A database in a copy that goes on for 10 s leaves 5 s after its end, not 1.
+**Cost.** A database in a copy that goes on for 10 s leaves 6 s after its end, not 1.
 
 **Tests.** `issues/copied-databases`, `TestAContainersFileIsFoundAmongTheClientsMounts`, `TestOnlyACopierThatGoesOnMayPauseBeforeTheJournal`.

@@ -53,11 +53,11 @@ func (c Copies[P]) NoteWrite(by P, now time.Time) {
 func (c Copies[P]) Has(inode uint64) bool { return c.settling.Contains(inode) }
 
 // StillCopying reports whether the program that brought a database may be about to bring its journal.
-// The longer it has gone on with other files, the longer it may pause.
+// One that is slow enough to outlast the wait for its job may pause for longer.
 func (c Copies[P]) StillCopying(inode uint64, now time.Time) bool {
 	brought, _ := c.settling.Peek(inode)
 	active, _ := c.copiers.Peek(brought.by)
-	return now.Sub(active) < max(timings.Copy, active.Sub(brought.ended)/2) && now.Sub(brought.ended) < timings.LongestCopy
+	return now.Sub(active) < max(timings.Copy, active.Sub(brought.ended)-timings.Unpacking/2) && now.Sub(brought.ended) < timings.LongestCopy
 }
 
 // End stops a database settling, and reports whether it was.
