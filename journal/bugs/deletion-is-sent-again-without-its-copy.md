@@ -7,5 +7,5 @@
 - **What the first fix broke:** a model reading it found that a directory which was deleted and made anew got its old files back, and the new ones became conflict copies. A name is now also taken through a directory above it, or by a queued save (`TestADeletionWhoseNameIsTakenGoesThoughAnEarlierSaveIsLost`).
 - **What was rejected:** guessing which deletion belongs to which save. A conversion shares neither name nor size with its source.
 - **Cost:** one evicted save brings back every file that the device deleted after it. The notices end with the client.
-- **What is left:** a deletion that was made during the outage is sent as usual. So is an overwrite of the original.
-- **Test:** `TestADeletionIsNotSentAgainWithoutTheCopyThatWasSavedBeforeIt`.
+- **The second fix:** a deletion that was made during the outage was still sent. The plan now weighs the queue too, and withdraws those. An overwrite is acknowledged work, so it goes, and `status` names its file. Conflict copies were rejected: one evicted save would make one of every later edit.
+- **Test:** `TestADeletionIsNotSentAgainWithoutTheCopyThatWasSavedBeforeIt`, `TestAQueuedDeletionIsNotSentWithoutTheCopyThatWasSavedBeforeIt`.

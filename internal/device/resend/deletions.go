@@ -13,6 +13,14 @@ func (w Work) outlasted(r *wire.Revision) bool {
 	return n > 0 && w.Ops[n-1].Verb == wire.Op_DELETE && !r.Deleted && r.First.Precedes(w.Ops[n-1].First.Wire())
 }
 
+// undeleted forgets a last deletion that somebody undid, so that it outlasts nothing.
+func (w Work) undeleted() Work {
+	if n := len(w.Ops); n > 0 && w.Ops[n-1].Verb == wire.Op_DELETE {
+		w.Deleted, w.Ops = false, w.Ops[:n-1]
+	}
+	return w
+}
+
 // DeleteAgain returns the step that answers a revision, if it calls for one. queued is the file's deletion, if that has yet to be answered.
 func (w Work) DeleteAgain(r *wire.Revision, queued *wire.Op) (Step, bool) {
 	if queued.GetFirst().GetUnsent() {

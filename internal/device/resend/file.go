@@ -23,6 +23,7 @@ type File struct {
 	HasBytes bool // The device has what Last's content does not share with Base.
 	Evicted  bool // It shows that content, and has not.
 	Rewound  Work // What administrators have done to it, whether or not the servers lack that.
+	Patched  Work // See Patched.
 
 	base, head *wire.Revision // The last on the servers that the work was built on, and the last of all.
 	origin     *wire.Revision // The last up to base that had Work.Content.
@@ -60,6 +61,9 @@ func (f *File) asOf(r *wire.Revision) wire.ID {
 // Remaining returns what to remember of a stored Work once the plan is queued: the part that the servers have.
 // That is not planned again, but an older backup may lack it too.
 func (f *File) Remaining(w Work) Work {
+	if f.Last != nil {
+		w = w.undeleted()
+	}
 	switch {
 	case w.Seq == 0 || f.isKept():
 		return w

@@ -2,7 +2,6 @@ package resend
 
 import (
 	"bytes"
-	"math"
 	"slices"
 
 	"vouch/internal/wire"
@@ -14,8 +13,8 @@ type Tree struct {
 	Directory func(id uint64) *wire.Revision
 	// Absent holds the files that are not alive on the servers.
 	Absent map[uint64]bool
-	// Used lists the places where queued ops put something.
-	Used []*wire.Place
+	// Queued lists the ops that have yet to be acknowledged.
+	Queued []*wire.Op
 	// Work returns this device's on a file.
 	Work func(id uint64) Work
 	// Holder returns the file that has a place on the servers, or else in the history that was lost, or zero.
@@ -45,6 +44,10 @@ type Plan struct {
 	Parents map[uint64]*wire.Revision
 	// Spared lists the files whose deletions are left out.
 	Spared []*wire.Place
+	// Withdrawn are the queued ones among those.
+	Withdrawn []*wire.Op
+	// Replaced lists the files that would be spared, had other work not taken their place.
+	Replaced []*wire.Place
 }
 
 // Make returns the lost ops in the order in which they were made.
@@ -53,15 +56,17 @@ func Make(files []*File, tree Tree) Plan {
 	lost := map[uint64]*wire.Revision{}
 	for _, f := range files {
 		lost[f.ID] = f.Last
-		p.add(f.without(tree.Undoings).decide())
+		p.add(f.asRewound().asPatched().without(tree.Undoings).decide())
 	}
 	for _, c := range slices.Clone(p.all) {
 		if c.arrives() {
 			p.need(c.Last.Place.Directory)
 		}
 	}
-	for _, place := range tree.Used {
-		p.need(place.Directory)
+	for _, op := range tree.Queued {
+		if op.Verb != wire.Op_DELETE {
+			p.need(op.Place.Directory)
+		}
 	}
 	p.spareOriginals()
 	p.findCarriers()
@@ -104,52 +109,4 @@ func (p *planner) need(directory uint64) {
 		p.changes[directory].creates, p.changes[directory].rebases = true, true
 		directory = last.Place.Directory
 	}
-}
-
-type name struct {
-	directory uint64
-	name      string
-}
-
-func nameOf(place *wire.Place) name { return name{place.Directory, string(place.Name)} }
-
-// spareOriginals leaves out the deletions that followed a save which cannot be sent, since that may have been their
-// file's copy. One whose path is taken by other work still goes. The servers keep a directory that is not empty.
-func (p *planner) spareOriginals() {
-	first := uint64(math.MaxUint64)
-	for _, c := range p.all {
-		if c.lacks {
-			first = min(first, c.Work.WroteSeq)
-		}
-	}
-	taken := map[name]bool{}
-	for _, c := range p.all {
-		if c.arrives() {
-			taken[nameOf(c.Last.Place)] = true
-		}
-	}
-	for _, place := range p.tree.Used {
-		taken[nameOf(place)] = true
-	}
-	isTaken := func(c *change) bool { // A directory that is made anew would merge with one that a spared file keeps.
-		for levels := 0; c != nil && levels <= wire.MaxDepth; c, levels = p.doomedParent(c), levels+1 {
-			if taken[nameOf(c.head.Place)] {
-				return true
-			}
-		}
-		return false
-	}
-	for _, c := range p.all {
-		if c.deletes && c.Work.Seq >= first && c.kind() != wire.Kind_DIRECTORY && !isTaken(c) {
-			c.deletes, p.Spared = false, append(p.Spared, c.head.Place)
-		}
-	}
-}
-
-// doomedParent returns the directory that holds a file on the servers, if that is to be deleted.
-func (p *planner) doomedParent(c *change) *change {
-	if parent := p.changes[c.head.Place.Directory]; parent != nil && parent.deletes {
-		return parent
-	}
-	return nil
 }

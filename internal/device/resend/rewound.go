@@ -1,28 +1,58 @@
 package resend
 
-import "vouch/internal/wire"
+import (
+	"slices"
+
+	"vouch/internal/device/acked"
+	"vouch/internal/wire"
+)
 
 // An administrator's rewind has no device to send it again, and no member may: it cannot know what followed.
 // The administrator repeats it, and work that was built on the first then counts as built on the second.
 
-// Rewound adds an administrator's revision to what is known of those. It notes only content and moves.
+// Rewound adds an administrator's revision to what is known of those. It notes only content, moves and
+// deletions, with the positions of the revisions that they were taken from.
 func (w Work) Rewound(before, r *wire.Revision) Work {
 	if r.Deleted {
-		return Work{}
+		return Work{Summary: Summary{Seq: r.Seq, TimeNs: r.TimeNs, Deleted: true, WroteSeq: r.Origin.GetContent()}}
 	}
-	if w.Seq, w.TimeNs = r.Seq, r.TimeNs; r.WroteContent() {
-		w.Content = contentSum(r)
+	if w.Seq, w.TimeNs, w.Deleted = r.Seq, r.TimeNs, false; r.WroteContent() {
+		w.Content, w.WroteSeq = contentSum(r), r.Origin.GetContent()
 	}
 	if !alive(before) || !before.Place.EqualVT(r.Place) {
-		w.Place = sum(r.Place)
+		w.Place, w.MovedSeq = sum(r.Place), r.Origin.GetPlace()
 	}
 	return w
 }
 
 // repeatsRewind reports an administrator's revision that leaves the file as a lost one did.
 func (f *File) repeatsRewind(r *wire.Revision) bool {
-	if f.Parting == 0 || f.Rewound.Seq < f.Parting || !r.ByAdministrator() || r.Deleted || f.base == nil {
+	if f.Parting == 0 || f.Rewound.Seq < f.Parting || f.Rewound.Deleted || !r.ByAdministrator() || r.Deleted || f.base == nil {
 		return false
 	}
 	return (contentSum(r) == f.Rewound.Content || contentSum(r) == contentSum(f.base)) && (f.Rewound.Took(r.Place) || r.Place.EqualVT(f.base.Place))
+}
+
+// asRewound returns a file whose work ends with what an administrator went back to, where the servers have lost
+// that. The rewind, when repeated, finds nothing there to go back to.
+func (f File) asRewound() *File {
+	w, to := &f.Work, f.Rewound
+	isLost := func(seq uint64) bool {
+		return to.Seq > w.Seq && seq >= max(f.Parting, 1) && (f.Parting != 0 || seq > f.base.GetSeq())
+	}
+	made := func(seq uint64) int { return slices.IndexFunc(w.Ops, func(op acked.Op) bool { return op.Seq == seq }) }
+	if f.Last == nil {
+		if i := made(to.WroteSeq); to.Deleted && isLost(to.WroteSeq) && i >= 0 && w.Ops[i].Verb == wire.Op_DELETE {
+			w.Deleted, w.Ops = true, w.Ops[:i+1]
+		}
+		return &f
+	}
+	if isLost(to.WroteSeq) && to.WroteSeq <= w.WroteSeq && to.Wrote(f.Last.Content) {
+		w.Content, w.WroteSeq = to.Content, to.WroteSeq
+	}
+	if i := made(to.MovedSeq); i >= 0 && isLost(to.MovedSeq) && to.Took(f.Last.Place) {
+		w.Place, w.MovedSeq = to.Place, to.MovedSeq
+		w.Ops = slices.DeleteFunc(slices.Clone(w.Ops), func(op acked.Op) bool { return op.Verb == wire.Op_MOVE && op.Compare(w.Ops[i].Turn) > 0 })
+	}
+	return &f
 }

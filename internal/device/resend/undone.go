@@ -97,3 +97,9 @@ func (f File) without(undoings Undoings) *File {
 	w.Ops = w.Ops[:kept]
 	return &f
 }
+
+// Undelete returns a file's work without a last deletion that was undone, and reports whether it had one.
+func (all Undoings) Undelete(file uint64, w Work) (Work, bool) {
+	n := len(w.Ops)
+	return w.undeleted(), n > 0 && w.Ops[n-1].Verb == wire.Op_DELETE && all.undid(&File{ID: file, Work: w}, w.Ops[n-1])
+}

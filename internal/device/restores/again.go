@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"encoding/binary"
 	"slices"
 
 	"golang.org/x/sync/errgroup"
@@ -28,11 +29,18 @@ func (c *Crossing) workAgainst(revision *wire.Revision) resend.Work {
 	}
 	work, taker := c.WorkOn(c.Folder.Key(revision.File)), c.core.At(c.Folder, revision.Place)
 	if taker.Entry != nil && taker.ID != revision.File && !revision.Deleted && taker.Alive() && taker.Remote.Place.EqualVT(revision.Place) {
-		if taken := c.WorkOn(taker.Key); taken.Took(revision.Place) {
+		if taken := c.WorkOn(taker.Key); taken.Took(revision.Place) && (last != nil || work.Deleted || c.wasDeletedByMember(revision.File)) {
 			return work.Displacing(revision.File, last, taken)
 		}
 	}
 	return work
+}
+
+// wasDeletedByMember takes a file that the lost history ended without. No device repeats
+// an administrator's deletion, since the restore may have been made to undo that.
+func (c *Crossing) wasDeletedByMember(file uint64) bool {
+	unseen := tree.DecodeCount(c.cfg.Index.Get(c.unseenKey(c.Folder)))
+	return !c.rewindsOf(c.Folder.Key(file)).Deleted && (c.Parting == 0 || unseen < c.Parting)
 }
 
 // split sets apart the revisions that may undo this device's work, or bear on its deletions and moves.
@@ -60,7 +68,9 @@ func (c *Crossing) Page(revisions []*wire.Revision) ([]*wire.Revision, error) {
 // End takes the snapshot's deletions, and queues this device's work that the servers have lost.
 // It returns the revisions that are still to be taken. The core is not locked.
 func (c *Crossing) End(deletions []*wire.Revision) ([]*wire.Revision, error) {
+	noteUnseen := func() { c.cfg.Index.Put(c.unseenKey(c.Folder), tree.EncodeCount(c.to)) }
 	if !c.Diverged {
+		c.core.Locked(noteUnseen)
 		return deletions, c.rescue(c.inDoubt(deletions))
 	}
 	gone, others := c.split(deletions)
@@ -74,6 +84,7 @@ func (c *Crossing) End(deletions []*wire.Revision) ([]*wire.Revision, error) {
 		if !c.Folder.Rebuilding { // Its index cannot say what is this device's.
 			c.sendAgain(files, deletions)
 		}
+		noteUnseen()
 		deletions = slices.DeleteFunc(deletions, func(d *wire.Revision) bool { return c.living(d.File) == nil })
 	})
 	left := slices.Concat(c.own, deletions)
@@ -90,6 +101,9 @@ func (c *Crossing) askAbout(heads []*wire.Revision) (files []*resend.File, _ err
 			k := c.Folder.Key(file.ID)
 			if file.Work, file.Rewound = c.workAgainst(head), c.rewindsOf(k); !c.gapsIn(k).Before(HistoryOf(c.Folder)) {
 				file.Followed = c.followed
+			}
+			if !c.missedOrder { // That may have undone the edits.
+				file.Patched = c.patchesOf(k)
 			}
 		})
 		if files = append(files, file); head.Deleted || file.Work.Seq != 0 && !file.SeeOnly(head) {
@@ -126,15 +140,34 @@ func (c *Crossing) sendAgain(files []*resend.File, deletions []*wire.Revision) {
 			c.core.Follow(ops[0], head)
 		}
 	}
+	c.forgetUndoneDeletions()
 	for _, file := range worked {
 		k := c.Folder.Key(file.ID)
 		c.cfg.Index.Delete(c.rewoundKey(k))
+		c.cfg.Index.Delete(c.patchedKey(k))
 		c.SetWork(k, file.Remaining(c.WorkOn(k)).Encode())
 	}
 	for _, file := range files { // What the servers never had is its author's to send.
 		if k := c.Folder.Key(file.ID); c.core.Get(k).Entry != nil && file.DeletedThere() && !c.core.HasOp(k, tree.Op.SavesContent) {
 			c.core.Carry(k, file.First())
 		}
+	}
+}
+
+// forgetUndoneDeletions looks at all of the folder's work, since a file that neither history has may yet be sent again.
+func (c *Crossing) forgetUndoneDeletions() {
+	if len(c.undoings) == 0 {
+		return
+	}
+	rows, left := c.cfg.Tables.Work.In(c.Folder), map[uint64]resend.Work{}
+	for row, value := range c.cfg.Index.From(rows, rows) {
+		file := binary.BigEndian.Uint64(row[len(rows):])
+		if work, undone := c.undoings.Undelete(file, resend.Decode(value)); undone {
+			left[file] = work
+		}
+	}
+	for file, work := range left {
+		c.SetWork(c.Folder.Key(file), work.Encode())
 	}
 }
 
@@ -147,6 +180,8 @@ func (c *Crossing) living(id uint64) *wire.Revision {
 }
 
 const sparedOriginal = "a deletion was not sent again after the servers went back, because a file that was saved before it is lost, and may have been its copy. Delete it again if you mean to"
+
+const replacedOriginal = "the servers went back, and a file that was saved before this one was replaced is lost. If that was its copy, `vouch log` has the original"
 
 func (c *Crossing) plan(files []*resend.File, deletions []*wire.Revision) resend.Plan {
 	f, onServers := c.Folder, resend.BlocksOf(c.own)
@@ -168,13 +203,19 @@ func (c *Crossing) plan(files []*resend.File, deletions []*wire.Revision) resend
 		here.Absent[deletion.File] = true
 	}
 	for o := range c.core.Queue(f, 0) {
-		if o.Op.Verb != wire.Op_DELETE {
-			here.Used = append(here.Used, o.Op.Place)
-		}
+		here.Queued = append(here.Queued, o.Op)
 	}
 	plan := resend.Make(files, here)
 	for _, place := range plan.Spared {
 		c.core.Notify(tree.PathAt(c.core, f, place), sparedOriginal)
+	}
+	for _, place := range plan.Replaced {
+		c.core.Notify(tree.PathAt(c.core, f, place), replacedOriginal)
+	}
+	for _, op := range plan.Withdrawn {
+		if last := c.core.LastOp(f.Key(op.File)); last.Op == op {
+			c.core.Withdraw(last)
+		}
 	}
 	return plan
 }

@@ -42,6 +42,8 @@ type Core interface {
 	SendFirst(across *Crossing, plan resend.Plan, worked []*resend.File)
 	// Carry brings a file back if a queued move of a directory carries it.
 	Carry(k tree.Key, deletion *wire.FirstCommit)
+	// Withdraw takes a deletion out of the queue.
+	Withdraw(tree.Op)
 	// Follow has an op, and its entry, follow a revision.
 	Follow(tree.Op, *wire.Revision)
 

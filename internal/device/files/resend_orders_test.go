@@ -1,0 +1,145 @@
+package files_test
+
+import (
+	"fmt"
+	"os"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"vouch/internal/wire"
+)
+
+// inBothOrders plays a story twice. Its function connects members as given, and the second time the other way round.
+func inBothOrders(t *testing.T, story func(t *testing.T, s *servers, connect func(...*member))) {
+	for _, reversed := range []bool{false, true} {
+		t.Run(fmt.Sprint("reversed=", reversed), func(t *testing.T) {
+			inBubble(t, func(t *testing.T, s *servers) {
+				story(t, s, func(members ...*member) {
+					if reversed {
+						slices.Reverse(members)
+					}
+					connectInTurn(members...)
+					settle(members...)
+				})
+			})
+		})
+	}
+}
+
+func TestADeletionThatARewindUndidIsNotMadeAgain(t *testing.T) {
+	for _, missed := range []bool{false, true} {
+		inBothOrders(t, func(t *testing.T, s *servers, connect func(...*member)) {
+			ana, ben := s.join("ana"), s.join("ben")
+			ana.write("old", "old")
+			strike := s.disaster(ana, ben)
+			ana.write("shot", "work")
+			moment := quietMoment(ana, ben)
+			ben.remove("shot")
+			if settle(ben, ana); missed {
+				ben.disconnect()
+			}
+			tell := s.undo(t, moment)
+			if ana.wait(); !missed {
+				ben.wait()
+			}
+			strike()
+			tell()
+			connect(ben, ana)
+			require.Equal(t, tree{"old": "old", "shot": "work"}, requireSame(ana, ben))
+		})
+	}
+}
+
+func TestTheWorkThatARewindWentBackToIsSentAgain(t *testing.T) {
+	inBothOrders(t, func(t *testing.T, s *servers, connect func(...*member)) {
+		ana, ben := s.join("ana"), s.join("ben")
+		ana.play("w edited;w moved;w untouched")
+		strike := s.disaster(ana, ben)
+		ana.write("edited", "good edit")
+		ana.write("new", "good file")
+		ana.rename("moved", "filed")
+		moment, want := quietMoment(ana, ben), ben.tree()
+		for _, name := range []string{"edited", "new", "untouched"} {
+			ana.write(name, "spoilt "+name)
+		}
+		ana.rename("filed", "filed.locked")
+		settle(ana, ben)
+		tell := s.undo(t, moment)
+		settle(ana, ben)
+		require.Equal(t, want, ben.tree())
+		strike()
+		tell()
+		connect(ana, ben)
+		require.Equal(t, want, requireSame(ana, ben))
+	})
+}
+
+func TestNoDeviceRepeatsAnAdministratorsDeletion(t *testing.T) {
+	for _, bySnapshot := range []bool{false, true} {
+		inBubble(t, func(t *testing.T, s *servers) {
+			ana, ben := s.join("ana"), s.join("ben")
+			ana.write("other", "other")
+			moment := quietMoment(ana, ben)
+			ana.write("edit", "a year's work")
+			strike := s.disaster(ana, ben)
+			if bySnapshot {
+				ben.disconnect()
+			}
+			if s.undo(t, moment); bySnapshot {
+				s.dropAllHistory()
+				ben.connect()
+			}
+			settle(ana, ben)
+			ben.write("edit", "anew")
+			settle(ben, ana)
+			strike()
+			connectInTurn(ben, ana)
+			require.ElementsMatch(t, []string{"other", "a year's work", "anew"}, contents(requireSame(ana, ben)))
+		})
+	}
+}
+
+func TestAQueuedDeletionIsNotSentWithoutTheCopyThatWasSavedBeforeIt(t *testing.T) {
+	inBubble(t, func(t *testing.T, s *servers) {
+		ana := s.join("ana")
+		ana.mkdir("scans")
+		ana.write("scans/raw", "scan")
+		ana.write("latest", "another scan")
+		strike := s.disaster(ana)
+		ana.write("scans.gz", noise(1, 2*megabyte))
+		ana.wait()
+		ana.write("latest", "the next scan")
+		ana.wait()
+		_, err := ana.Evict("shared/scans.gz", nil)
+		require.NoError(t, err)
+		strike()
+		ana.remove("scans")
+		connectInTurn(ana)
+		require.Equal(t, tree{"scans": "/", "scans/raw": "scan", "latest": "the next scan"}, requireSame(ana, s.join("ben")))
+		require.Contains(t, fmt.Sprint(ana.Status().Problems), "raw a deletion was not sent again")
+		require.Contains(t, fmt.Sprint(ana.Status().Problems), "latest the servers went back")
+	})
+}
+
+func TestASaveIsSentAgainWithTheEditsThatAColleagueMadeOnDemand(t *testing.T) {
+	inBothOrders(t, func(t *testing.T, s *servers, connect func(...*member)) {
+		ana, ben, base := s.join("ana"), s.join("ben"), noise(1, wire.BlockSize+megabyte)
+		ana.write("cut", base)
+		strike := s.disaster(ana, ben)
+		ana.open("cut", os.O_WRONLY).write("ana").close()
+		settle(ana, ben)
+		_, err := ben.Evict("shared", nil)
+		require.NoError(t, err)
+		for range 2 {
+			ben.open("cut", os.O_WRONLY|os.O_APPEND).write("ben").close()
+			settle(ben, ana)
+		}
+		strike()
+		connect(ana, ben)
+		for _, m := range []*member{ana, ben} {
+			require.Equal(t, brief(tree{"cut": "ana" + base[3:] + "benben"}), brief(m.tree()))
+		}
+	})
+}
