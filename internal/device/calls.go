@@ -50,6 +50,7 @@ const (
 	CallEvict       local.Call[string, int64]                 = "evict"
 	CallConflicts   local.Call[local.None, []report.Conflict] = "conflicts"
 	CallQuarantine  local.Call[local.None, []quarantine.Item] = "quarantine"
+	CallComplete    local.Call[string, quarantine.Item]       = "complete"
 	CallOccupant    local.Call[string, report.Occupant]       = "occupant"
 	CallDrop        local.Call[string, local.None]            = "drop"
 	CallProbe       local.Call[local.None, time.Duration]     = "probe"
@@ -77,6 +78,9 @@ func (d *Device) calls() local.Mux {
 	})
 	query(d, mux, CallQuarantine, func(context.Context, local.None, *local.Stream) ([]quarantine.Item, error) {
 		return d.Quarantine().List()
+	})
+	query(d, mux, CallComplete, func(ctx context.Context, id string, _ *local.Stream) (quarantine.Item, error) {
+		return d.core.Store().Complete(ctx, id)
 	})
 	query(d, mux, CallOccupant, func(ctx context.Context, path string, _ *local.Stream) (report.Occupant, error) {
 		return d.occupant(ctx, path), nil

@@ -93,6 +93,9 @@ func (d *Device) occupant(ctx context.Context, path string) report.Occupant {
 		if wrote != nil {
 			o.Author, o.Time = wire.Author(wrote.User, wrote.Device), time.Unix(0, wrote.TimeNs)
 		}
+		if wrote.GetFirst() != nil { // Sending it again after a restore was no new save.
+			o.Time = time.Unix(0, wrote.SaveTimeNs())
+		}
 	}
 	return o
 }

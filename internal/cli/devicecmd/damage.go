@@ -170,6 +170,13 @@ Look at them first: the list gives their place on disk. The item stays until it 
 		if i < 0 {
 			return fmt.Errorf("%q: %w", args[0], quarantine.ErrNotFound)
 		}
+		if items[i].IsFragment() {
+			whole, err := ask(cmd, found.state, device.CallComplete, args[0])
+			if err != nil {
+				return fmt.Errorf("it holds only parts of %s, and could not be completed: %w. The parts are at %s", items[i].Path, err, items[i].File)
+			}
+			items[i] = whole
+		}
 		item := items[i]
 		switch {
 		case *to != "" && exists(*to):

@@ -44,7 +44,7 @@ func (v *Version) setAside(reason string, read verifiedRead) (quarantine.Item, e
 	}
 	kept, path := v.quarantine(), v.currentName().Path
 	if !v.fillGaps() {
-		return kept.Keep(path, reason+quarantine.OnlyChangedBlocks, v.copyRemains)
+		return v.withRecipe(kept.Keep(path, reason+quarantine.OnlyChangedBlocks, v.copyRemains))
 	}
 	return kept.KeepWithNote(path, reason, func(file disk.File) (string, error) {
 		if sound, err := v.copyVerified(file, read); sound || err != nil {

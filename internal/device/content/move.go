@@ -127,7 +127,7 @@ func (d *Draft) moveAside(reason string) (quarantine.Item, error) {
 	if err := v.gatherOnSideA(); err != nil {
 		return quarantine.Item{}, err
 	}
-	return v.quarantine().Move(v.currentName().Path, reason, v.sides[0].name)
+	return v.withRecipe(v.quarantine().Move(v.currentName().Path, reason, v.sides[0].name))
 }
 
 // gatherOnSideA changes no page that the draft reads.

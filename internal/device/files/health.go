@@ -145,3 +145,6 @@ func (c *Core) wantRepair(e *file) {
 func (c *Core) notify(path, message string) {
 	c.notices = append(c.notices[max(0, len(c.notices)+1-maxNotices):], report.Problem{Path: path, Message: message})
 }
+
+// Store returns what holds the device's bytes.
+func (c *Core) Store() *content.Store { return c.store }
