@@ -85,7 +85,7 @@ A member restored a deleted film after the backup, and evicted it. An administra
 | **The folder notes the last revision that took up old blocks or moved a file out** | Chosen. One number in the order. If the backup lacks that revision, the history stays |
 
 A `git checkout` counts too, so some histories stay needlessly. That costs room, and the restore says so.
-Old content that a member saves as a new file is new work, which no backup from before it is held to have.
+Old content that a member saves as a new file is [listed in the order](bugs/repeated-drop-destroys-an-old-revision-that-was-copied-out.md).
 
 ## Backups from before the upgrade
 

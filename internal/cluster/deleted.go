@@ -12,16 +12,10 @@ import (
 )
 
 // DeletedFolders lists those whose room has yet to be freed, the latest first.
-func (a *Admin) DeletedFolders(ctx context.Context) (folders []*wire.Folder, _ error) {
-	for request, more := (&wire.ListRequest{}), true; more; more = len(request.Page) > 0 {
-		list, err := a.Meta.DeletedFolders(ctx, request)
-		if err != nil {
-			return nil, err
-		}
-		folders, request = append(folders, list.Folders...), &wire.ListRequest{Page: list.NextPage}
-	}
+func (a *Admin) DeletedFolders(ctx context.Context) ([]*wire.Folder, error) {
+	folders, err := listFolders(ctx, a.Meta.DeletedFolders)
 	slices.SortFunc(folders, func(x, y *wire.Folder) int { return cmp.Compare(y.DeletedNs, x.DeletedNs) })
-	return folders, nil
+	return folders, err
 }
 
 // DeleteFolder also removes its quota, which could raise an alarm that nobody can end.

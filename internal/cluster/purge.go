@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"vouch/internal/collect"
+	"vouch/internal/decisions"
 	"vouch/internal/rpc"
 	"vouch/internal/wire"
 )
@@ -26,6 +27,8 @@ type Purged struct {
 	Path           string   `json:"path"`
 	Revisions      int      `json:"revisions"`
 	SharedWith     []string `json:"shared_with"` // Files, current or in history, that use some of its blocks.
+	Elsewhere      []string `json:"elsewhere"`   // Those of other folders that have or had the content of one of its revisions.
+	Unsearched     bool     `json:"unsearched"`  // There may be more of those.
 	ConflictCopies []string `json:"conflict_copies"`
 	Backups        []string `json:"backups"`
 }
@@ -37,6 +40,7 @@ type Purge struct {
 	paths    map[uint64][][]byte // Each file's, oldest first.
 	blocks   map[wire.Hash]bool
 	outlines map[uint64][]uint64
+	contents decisions.Contents
 }
 
 // PlanPurge changes nothing.
@@ -62,6 +66,7 @@ func (a *Admin) PlanPurge(ctx context.Context, folder *wire.Folder, within strin
 		if err := a.eachRevision(ctx, &wire.HistoryRequest{Folder: folder.Id, File: file}, func(r *wire.Revision, at []byte) {
 			earlier := slices.DeleteFunc(p.paths[file], func(other []byte) bool { return bytes.Equal(other, at) })
 			p.paths[file] = append(earlier[max(0, len(earlier)+1-maxPurgedPaths):], at)
+			p.contents.Add(r)
 			if p.Revisions++; r.Content != nil {
 				all := slices.Compact(append(p.outlines[file], wire.Outline(r.Content.Size, r.Attributes.GetMtimeNs())))
 				p.outlines[file] = all[max(0, len(all)-maxPurgedOutlines):]
@@ -90,11 +95,18 @@ func (a *Admin) Purge(ctx context.Context, p *Purge) error {
 		}
 		order.Purges = append(order.Purges, purge)
 	}
+	holders, whole := a.holdersElsewhere(ctx, p.folder.Id, &p.contents)
+	elsewhere := map[string]bool{}
+	for _, h := range holders {
+		elsewhere[h.path] = true
+		p.contents.NoteCopy(order, h.folder, h.last, h.path)
+	}
+	p.Elsewhere, p.Unsearched = sortedNames(elsewhere), !whole
 	var unknown error
 	err := a.purge(ctx, order, a.Meta.Purge, func() string {
 		outcome := fmt.Sprintf(": %d revisions", p.Revisions)
 		unknown = a.findRemains(ctx, p)
-		if remains := slices.Concat(p.SharedWith, p.ConflictCopies, p.Backups); len(remains) > 0 {
+		if remains := slices.Concat(p.SharedWith, p.Elsewhere, p.ConflictCopies, p.Backups); len(remains) > 0 {
 			outcome += fmt.Sprintf(". Its bytes may remain in %.*s", longestError, fmt.Sprintf("%q", remains))
 		}
 		return outcome

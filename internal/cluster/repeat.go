@@ -39,7 +39,7 @@ func (a *Admin) Repeat(ctx context.Context, homes, waived []string, tell func(st
 			unsettled[o.Folder.Id] = true
 			err = a.ordered(ctx, &wire.Order{Id: o.Id, Folder: o.Folder, Action: "leave out " + o.About(), Waived: true}, func() (string, error) { return "", nil })
 		default:
-			r := repetition{Admin: a, first: o, tell: tell, unsettled: unsettled, earlier: orders[:i]}
+			r := repetition{Admin: a, first: o, tell: tell, unsettled: unsettled, earlier: orders[:i], later: orders[i+1:]}
 			err = r.run(ctx, isLogged)
 		}
 		if err != nil {

@@ -16,7 +16,7 @@ import (
 
 // Why a repeated order keeps history.
 const (
-	keptRecalled = "Its history is kept. Before that order, a member had brought back old content or moved files to another folder, " +
+	keptRecalled = "Its history is kept. Before that order, a member had brought back or copied old content, or moved files to another folder, " +
 		"and the servers have lost that. Run 'vouch admin folder drop-history' once those files are back."
 	keptUnsettled = "Its history is kept, since an earlier order was not repeated in full, and what that brought back may be nowhere else. " +
 		"Run 'vouch admin folder drop-history' once the files are as they should be."
@@ -29,6 +29,7 @@ type repetition struct {
 	*Admin
 	first     *decisions.Order
 	earlier   []*decisions.Order
+	later     []*decisions.Order
 	unsettled map[uint64]bool
 	tell      func(string)
 }
@@ -99,6 +100,15 @@ func (r *repetition) purgeAgain(ctx context.Context, order *wire.Order, history 
 	if err != nil {
 		return err
 	}
+	orphans, err := r.orphans(ctx)
+	if err != nil {
+		return err
+	}
+	for _, o := range orphans {
+		if err := r.remake(ctx, o); err != nil {
+			return fmt.Errorf("it would destroy all that is left of %q, which cannot be made again: %w. Leave it out with --except, copy the file, and purge it anew", o.Path, err)
+		}
+	}
 	for _, purge := range order.Purges {
 		purge.Repeated = true
 	}
@@ -126,7 +136,9 @@ func (r *repetition) purgeAgain(ctx context.Context, order *wire.Order, history 
 // dropReach returns the position through which history may be dropped again, and tells of what it keeps.
 func (r *repetition) dropReach(ctx context.Context, through uint64) (uint64, error) {
 	folder := r.first.Folder.Id
-	if !r.first.MayDrop(through) {
+	if orphans, err := r.orphans(ctx); err != nil {
+		return 0, err
+	} else if !r.first.MayDrop(through) || len(orphans) > 0 || r.first.MoreCopies {
 		r.tell(keptRecalled)
 		return 0, nil
 	} else if r.unsettled[folder] || slices.ContainsFunc(r.earlier, func(o *decisions.Order) bool { return o.Unsettles(r.first) }) {
@@ -147,12 +159,16 @@ func (r *repetition) dropReach(ctx context.Context, through uint64) (uint64, err
 	return through, nil
 }
 
-// areCollected allows for one silent server, since a block that was acknowledged is on two.
 func (r *repetition) areCollected(ctx context.Context, hashes []wire.Hash) bool {
 	if missing, err := r.Blocks.Present(ctx, r.first.Folder.Id, 0, hashes); err != nil || len(missing) < len(hashes) {
 		return false
 	}
 	_, err := r.Blocks.Get(ctx, r.first.Folder.Id, hashes[0]) // Present passes over a single copy.
+	return r.isCollected(err)
+}
+
+// isCollected judges a read's failure. It allows for one silent server, since a block that was acknowledged is on two.
+func (r *repetition) isCollected(err error) bool {
 	silent, _ := r.Blocks.Unreached()
 	return errors.Is(err, blockclient.ErrNotFound) || errors.Is(err, blockclient.ErrUnavailable) && len(silent) == 1
 }

@@ -109,7 +109,7 @@ func checkAuthority(m *backup.Manifest, lost *wire.ClusterMap, authority *identi
 }
 
 // LoadRestore fills the cluster, calls repeat for what was decided since, and counts the blocks that the backup lacks. It may be repeated.
-func (a *Admin) LoadRestore(ctx context.Context, archive *backup.Archive, progress *backup.Progress, repeat func() error) (lacking uint64, _ error) {
+func (a *Admin) LoadRestore(ctx context.Context, archive *backup.Archive, progress *backup.Progress, tell func(string), repeat func() error) (lacking uint64, _ error) {
 	r, err := a.restoring()
 	if err != nil {
 		return 0, err
@@ -120,6 +120,9 @@ func (a *Admin) LoadRestore(ctx context.Context, archive *backup.Archive, progre
 		return 0, err
 	}
 	if lacking, err = archive.Load(ctx, m, a.Servers(), founding, progress); err == nil {
+		err = a.putBackStraddlers(ctx, m.Began.UnixNano(), tell)
+	}
+	if err == nil {
 		err = repeat()
 	}
 	r.Loaded = err == nil || r.Loaded && errors.Is(err, errActed) // An earlier load says nothing of servers that have been emptied since.

@@ -97,6 +97,9 @@ func (a *Admin) dropHistory(ctx context.Context, order *wire.Order, again *repet
 		case order.Empty:
 			through, err = a.Head(ctx, folder)
 		}
+		if err == nil && again == nil { // What was current at the order is kept by any repeat.
+			err = a.noteCopiesOfReplaced(ctx, order, order.Through)
+		}
 		if err != nil {
 			return "", err
 		}

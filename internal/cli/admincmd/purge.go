@@ -64,6 +64,10 @@ func describePurge(done cluster.Purged) string {
 		}
 	}
 	list("These files, or their history, keep some of the same bytes:", done.SharedWith)
+	list("These files of other folders, or their history, have the same content:", done.Elsewhere)
+	if done.Unsearched {
+		fmt.Fprintln(&text, "Not every other folder could be searched for copies. Take a backup now, since a restore of an earlier one would not bring them back.")
+	}
 	list("These conflict copies remain:", done.ConflictCopies)
 	fmt.Fprintln(&text, "Backups from before now may still have it. A restore purges it again.")
 	list("Backups have been made to:", done.Backups)

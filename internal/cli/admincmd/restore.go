@@ -83,7 +83,7 @@ func restoreLoadCommand() *cobra.Command {
 		defer archive.Close()
 		progress, stop := showProgress(cmd, "Loaded")
 		defer stop()
-		lacking, err := admin.LoadRestore(ctx, archive, progress, func() error { return admin.Repeat(ctx, args, *except, teller(cmd)) })
+		lacking, err := admin.LoadRestore(ctx, archive, progress, teller(cmd), func() error { return admin.Repeat(ctx, args, *except, teller(cmd)) })
 		if err != nil {
 			return err
 		}
