@@ -24,7 +24,7 @@ func (c *Core) noteRival(e *file, revision *wire.Revision) {
 	if revision.Deleted && c.requests(e).LeaveDeleted() {
 		c.noteHider(e)
 	}
-	if revision.Kind != wire.Kind_FILE || revision.Deleted {
+	if revision.Kind == wire.Kind_DIRECTORY || revision.Deleted {
 		return
 	}
 	ops := c.requests(e)

@@ -29,7 +29,7 @@ func (c *Core) isOffline(f *folder) bool {
 
 // isOutOfOrder reports whether a folder, which may be nil, could show a change without an earlier one.
 func (c *Core) isOutOfOrder(f *folder) bool {
-	return c.refollowings > 0 || c.snapshots[f] > 0 && c.connected.Load() && time.Since(c.rebuilder.LastProgress()) < rebuildPatience
+	return c.refollowings > 0 || f != nil && f.Member && f.Taking != nil && c.connected.Load() && time.Since(c.rebuilder.LastProgress()) < rebuildPatience
 }
 
 // followAgain returns the job, to be run unlocked, of taking up all that is behind. Lookups wait until it is done.
@@ -172,6 +172,7 @@ func (c *Core) openShown(n *node) error {
 	case !shown.GetComing() || e == nil:
 	case isComing(e):
 		order.NoteOpened(e.Entry, shown)
+		e.folder.shownUpTo = max(e.folder.shownUpTo, e.Remote.GetSeq())
 		c.noteSynced(e.folder, e.Place)
 		c.saveQuietly(e)
 	case n.orphan != nil && c.isOffline(n.folder) && e.Alive() && !e.ShowsRemote():

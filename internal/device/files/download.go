@@ -28,15 +28,14 @@ type inbox struct {
 	localCopies fetch.Queue[key] // Downloads of what another file here holds. They wait for no network.
 	copying     map[key]bool     // Those, until they end.
 
-	// While these are above zero, revisions show in another order than the log's.
-	snapshots    map[*folder]int
+	// While this is above zero, revisions show in another order than the log's.
 	refollowings int
 }
 
 func (c *Core) newInbox() inbox {
 	return inbox{
 		incoming: map[key]arrival{}, blocked: map[key]map[uint64]struct{}{}, claims: map[spot]uint64{},
-		defeats: map[key]race.Loss{}, wanted: map[key]*transfer{}, stalled: map[key]error{}, snapshots: map[*folder]int{},
+		defeats: map[key]race.Loss{}, wanted: map[key]*transfer{}, stalled: map[key]error{},
 		copying: map[key]bool{}, fallbacks: map[key]*fallback{},
 		localCopies: fetch.Queue[key]{
 			Lock: &c.mu, Spawn: c.spawn,
@@ -218,6 +217,7 @@ func (c *Core) endTransfer(k key, t *transfer, version *content.Version, err err
 		return
 	case err != nil:
 		c.stalled[k] = err
+		c.wakeBlocked(k)
 		c.attend.raise()
 		return
 	case t.shown == nil:

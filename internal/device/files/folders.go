@@ -35,8 +35,9 @@ type folder struct {
 
 	queue *outbox.Queue[*op]
 
-	resent   uint64 // The last position in the queue once lost work had been put first.
-	lostUpTo uint64 // The last position in the queue when the servers turned out to have lost its history.
+	resent    uint64 // The last position in the queue once lost work had been put first.
+	lostUpTo  uint64 // The last position in the queue when the servers turned out to have lost its history.
+	shownUpTo uint64 // The last revision that shows for good, and so may be a marker for any before it.
 }
 
 type folders struct {

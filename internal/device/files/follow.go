@@ -49,7 +49,8 @@ func (c *Core) takeSteps(e *file) {
 			}
 			c.incoming[e.key] = arrival{seq: behind.seq, since: behind.since, held: step == plan.AwaitWriter}
 		}
-		if !c.takesArrivals(e.folder) && step != plan.GoBack || !c.take(e, step) {
+		isBehindMarker := c.Connected() && e.folder.Member && behind.seq < e.folder.shownUpTo
+		if !c.takesArrivals(e.folder) && (step != plan.GoBack || isBehindMarker) || !c.take(e, step) {
 			return
 		}
 		c.save(e)
@@ -58,7 +59,7 @@ func (c *Core) takeSteps(e *file) {
 
 func (c *Core) nextStep(e *file) plan.Step {
 	queued := len(c.queued[e.key]) > 0
-	moved := queued && e.Kind == wire.Kind_FILE && e.Alive() && e.Place != nil && !e.Remote.Place.EqualVT(e.Place)
+	moved := queued && e.Alive() && e.Place != nil && !e.Remote.Place.EqualVT(e.Place)
 	onlyEdits := moved && order.OnlyEdit(c.queued[e.key], (*op).request)
 	succeeds := e.Place == nil && c.handed[spotOf(e.folder, e.Remote.GetPlace())] != nil // It takes the name even offline.
 	return plan.Incoming(e.Entry, plan.Facts{
@@ -75,6 +76,7 @@ func (c *Core) caughtUp(e *file) {
 	delete(c.stalled, e.key)
 	c.announceChange()
 	if e.Remote.GetSeq() != 0 {
+		e.folder.shownUpTo = max(e.folder.shownUpTo, e.Remote.Seq)
 		c.cfg.Observer.Shown(e.folder.Id, e.Remote)
 	}
 }

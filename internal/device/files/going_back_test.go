@@ -49,9 +49,15 @@ func TestAnOlderRevisionNeverShowsUnderANewerName(t *testing.T) {
 
 					stopArrivals(a)
 					synctest.Wait()
-					require.NotContains(t, a.names(""), "final")
-					require.Equal(t, "old", a.read(older))
-					require.Contains(t, a.problemPaths(), older)
+					if a.Connected() && isTaken { // What took the name may be a marker.
+						require.ElementsMatch(t, []string{"d", "draft", "final"}, a.names(""))
+						text, _ := a.tryRead("final")
+						require.NotEqual(t, "old", text)
+					} else {
+						require.NotContains(t, a.names(""), "final")
+						require.Equal(t, "old", a.read(older))
+						require.Contains(t, a.problemPaths(), older)
+					}
 
 					a.disk.Heal()
 					time.Sleep(time.Hour)

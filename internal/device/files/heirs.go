@@ -38,8 +38,9 @@ func (c *Core) reclaim(p Process, f *folder, place *wire.Place, kind wire.Kind) 
 		c.publish(e, true)
 		return nil
 	case e.Place != nil:
+		turn := e.Turn
 		stranded, moved := e.strandsSave(), c.split(e)
-		if stranded {
+		if c.setTurn(moved, turn); stranded {
 			defer c.publish(moved, true) // Its last save needs a name at once, in case it moves on.
 		}
 		if kind == wire.Kind_FILE && c.intent.IsStale(p, e.view()) {

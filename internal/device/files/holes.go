@@ -1,11 +1,6 @@
 package files
 
-import (
-	"syscall"
-
-	"vouch/internal/device/content"
-	"vouch/internal/wire"
-)
+import "vouch/internal/device/content"
 
 // Seek returns where the next hole, or the next data, starts. A file that is open
 // for writing is all data, since the kernel may have pages that we have not seen.
@@ -21,13 +16,5 @@ func (c *Core) Seek(number Node, offset int64, hole bool) (int64, error) {
 	if n.work != nil {
 		size = n.work.draft.Size()
 	}
-	for at := offset; at >= 0 && at < size; at += wire.BlockSize - at%wire.BlockSize {
-		if hole == (known && content.IsHole(saved, int(at/wire.BlockSize))) {
-			return at, nil
-		}
-	}
-	if hole && offset >= 0 && offset < size {
-		return size, nil
-	}
-	return 0, syscall.ENXIO
+	return content.Seek(saved, known, size, offset, hole)
 }

@@ -168,10 +168,7 @@ func (c *Core) LearnSnapshot(id uint64, pages func(page []byte) (*wire.SnapshotR
 		}
 		c.beginSnapshot(f, cursor, across.Diverged)
 	})
-	defer c.locked(func() {
-		c.snapshots[f]--
-		c.announceChange()
-	})
+	defer c.locked(c.announceChange)
 	if across.Diverged {
 		if err := c.withdrawResent(f); err != nil {
 			return err
@@ -226,7 +223,6 @@ func (c *Core) LearnSnapshot(id uint64, pages func(page []byte) (*wire.SnapshotR
 // beginSnapshot drops the cursor, so that a snapshot which is cut short is taken again.
 func (c *Core) beginSnapshot(f *folder, at *wire.Cursor, diverged bool) {
 	c.outbox.AskAgain(f.queue)
-	c.snapshots[f]++
 	f.queue.Held = f.queue.Held || diverged
 	f.Cursor, f.Taking, f.RolledBack = nil, at, diverged
 	c.rebuilder.ForgetPassed(f.shared())

@@ -27,7 +27,7 @@ func TestASlowMoveAwaySaveShowsNoGap(t *testing.T) {
 		editor.write("doc", "second")
 		editor.remove("doc~")
 		require.Equal(t, tree{"doc": "second"}, requireSame(a, b))
-		known.Fails(t, "no such file", err)
+		require.NoError(t, err)
 	})
 }
 

@@ -69,6 +69,7 @@ func (c *Core) keptForBytes(e *file) (kept, keepsTurn bool) {
 		keepsTurn = c.moves().Await(e.view(), owed.shared())
 	} else if owed != nil {
 		c.wakeOnChange(e, owed.key)
+		keepsTurn = isOwed(owed) && c.filling(owed.key)
 	}
 	return owed != nil, keepsTurn
 }

@@ -66,7 +66,7 @@ func TestAFileOnDemandIsFetchedBeforeItIsDeletedForAnIgnoredPlace(t *testing.T) 
 					a.beforeFetch = func(wire.Hash) { time.Sleep(10 * time.Second) }
 					a.connect()
 					time.Sleep(5 * time.Second)
-					require.True(t, slices.Contains(s.story(), "other=work"))
+					require.False(t, slices.Contains(s.story(), "other=work"), "it may be a marker")
 					s.dropHistory()
 					a.wait()
 					require.True(t, slices.Contains(s.story(), "-footage"))

@@ -67,6 +67,9 @@ func (c *Core) Rename(p Process, from Node, fromName string, to Node, toName str
 	if err != nil {
 		return err
 	}
+	if c.isReliedOn(e) {
+		c.enqueue(e, wire.Op_MOVE)
+	}
 	if c.keepFallback(e); mode == Exchange {
 		c.keepFallback(occupant)
 	} else if occupant != nil {

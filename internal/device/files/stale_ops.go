@@ -5,9 +5,8 @@ import (
 	"cmp"
 	"slices"
 
-	"vouch/internal/device/entry"
+	"vouch/internal/device/order"
 	"vouch/internal/device/outbox"
-	"vouch/internal/wire"
 )
 
 // An entry with a queued op does not follow the remote tree. But what a stale index still
@@ -68,14 +67,5 @@ func (c *Core) isOvertaken(e *file, ops []*op) bool {
 	if lostName := e.Remote.ConflictOf != 0 && !slices.ContainsFunc(ops, knewPlace); lostName {
 		return true
 	}
-	return !slices.ContainsFunc(ops, func(o *op) bool { return o.accountsFor(e.Remote) })
-}
-
-// accountsFor reports whether a revision is an op's own or its parent, or a touch or a move of either.
-func (o *op) accountsFor(revision *wire.Revision) bool {
-	holds := func(content *wire.Content) bool {
-		return content != nil && !revision.Deleted && entry.SameContent(content, revision.Content)
-	}
-	return bytes.Equal(revision.Id, o.Op.Id) || bytes.Equal(revision.Id, o.Op.Parent) ||
-		!revision.Deleted && bytes.Equal(revision.ContentId, o.Op.Parent) || holds(o.Op.Content) || holds(o.replaces)
+	return !slices.ContainsFunc(ops, func(o *op) bool { return order.AccountsFor(o.Op, o.replaces, e.Remote) })
 }

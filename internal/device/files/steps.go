@@ -35,6 +35,11 @@ func (c *Core) hasSettled(k key, longest time.Duration) bool {
 	return waiting && wait.Change == nil && !c.cfg.Stopwatch().Before(wait.Until)
 }
 
+func (c *Core) isAwaited(k key) bool {
+	_, isBehind := c.incoming[k]
+	return isBehind || c.get(k) == nil || c.get(k).isFollowed()
+}
+
 // publishDue publishes what has settled, or everything that is waiting to.
 func (c *Core) publishDue(all bool) {
 	var ready settle.Waits[key]
@@ -43,7 +48,7 @@ func (c *Core) publishDue(all bool) {
 	if all {
 		c.locked(func() { ready = maps.Clone(c.due) })
 	} else {
-		c.locked(func() { ready = c.due.Due(now) })
+		c.locked(func() { ready = c.due.Due(now).Await(c.isAwaited) })
 		if ended := ready.EndedCopiers(jobs); len(ended) > 0 {
 			c.locked(func() { ready.AddFilesOf(ended, c.due) })
 		}
@@ -52,7 +57,7 @@ func (c *Core) publishDue(all bool) {
 	inChunks(c, ready.AsMade(), func(k key) {
 		if wait := c.due[k]; wait.Change != nil && wait.Change == ready[k].Change {
 			if left[k] > 0 || c.awaitsCopier(k, wait.Change.Copier, !all && now.Sub(wait.Change.Made) < timings.Rendering) {
-				c.settleAt(k, settle.Wait{Until: wait.Change.Deadline(now, cmp.Or(left[k], timings.ShortStep)), Change: wait.Change})
+				c.settleAt(k, settle.Wait{Until: wait.Change.Deadline(now, cmp.Or(left[k], timings.ShortStep)), Change: wait.Change, Awaited: wait.Awaited})
 				return
 			}
 			c.due[k] = settle.Wait{Until: now}

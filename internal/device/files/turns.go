@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"vouch/internal/device/order"
+	"vouch/internal/device/settle"
 )
 
 // These keep a change's place in its folder's queue while it waits to become an op. Package order has the rule.
@@ -27,6 +28,16 @@ func (c *Core) releaseTurn(f *folder, turn uint64) {
 	if f.queue.Waiting.Release(turn); turn != 0 && len(f.queue.Ops) > 0 && !f.queue.Waiting.Blocks(turn) {
 		c.outbox.Sendable.Raise()
 	}
+}
+
+// isFollowed reports whether a later change stands behind the one that an entry has waiting.
+func (e *file) isFollowed() bool {
+	return e.folder.opsUpTo(e.Turn) < len(e.folder.queue.Ops) || e.folder.queue.Waiting.Follows(e.Turn)
+}
+
+// isReliedOn reports a waiting move that a marker may stand for, so that the file's next move or deletion may not replace it.
+func (c *Core) isReliedOn(e *file) bool {
+	return e.Vacated() && e.Turn != 0 && e.isFollowed() && !settle.IsStep(e.Agreed.Place, e.Place) && !c.leavesSync(e, e.Place) && !c.isCompanion(e)
 }
 
 // supersede runs as another step replaces a change that has not left. Each step of a save gets

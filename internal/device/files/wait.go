@@ -119,7 +119,7 @@ func (c *Core) awaitSettling(ctx context.Context) error {
 	for began := c.cfg.Stopwatch(); ; {
 		var settled time.Time
 		var mayGoOn bool
-		c.locked(func() { settled, mayGoOn = c.due.Last(began) })
+		c.locked(func() { settled, mayGoOn = c.due.Await(nil).Last(began) })
 		if left := settled.Sub(c.cfg.Stopwatch()); left > 0 && !clock.Sleep(ctx, left) {
 			return ctx.Err()
 		}

@@ -74,6 +74,15 @@ func Continue[Op any](answered *wire.Op, queue []Op, op func(Op) *wire.Op) bool 
 	return len(queue) > 0 && bytes.Equal(op(queue[0]).Parent, answered.Id) && Chain(queue, op) && OnlyEdit(queue, op)
 }
 
+// AccountsFor reports whether a revision is an op's own or its parent, or a touch or a move of either.
+func AccountsFor(op *wire.Op, replaces *wire.Content, revision *wire.Revision) bool {
+	holds := func(content *wire.Content) bool {
+		return content != nil && !revision.Deleted && entry.SameContent(content, revision.Content)
+	}
+	return bytes.Equal(revision.Id, op.Id) || bytes.Equal(revision.Id, op.Parent) ||
+		!revision.Deleted && bytes.Equal(revision.ContentId, op.Parent) || holds(op.Content) || holds(replaces)
+}
+
 // Chain reports whether each of a file's queued ops follows the one before.
 func Chain[Op any](queue []Op, op func(Op) *wire.Op) bool {
 	for i := 1; i < len(queue); i++ {

@@ -46,6 +46,11 @@ func (w *Waiting) Release(turn uint64) {
 // Blocks reports whether the op at a position must wait for a change that was made no later.
 func (w *Waiting) Blocks(position uint64) bool { return len(w.turns) > 0 && w.turns[0] <= position }
 
+// Follows reports whether a change that was made after a turn waits too.
+func (w *Waiting) Follows(turn uint64) bool {
+	return len(w.turns) > 0 && w.turns[len(w.turns)-1] > turn
+}
+
 // Placed is a queued op.
 type Placed struct {
 	*entry.Queued

@@ -31,6 +31,11 @@ func IsBackup(from, to *wire.Place) bool {
 	return IsTemporary(string(to.Name)) || to.Directory == from.Directory && bytes.HasPrefix(to.Name, from.Name)
 }
 
+// IsStep reports a move to a name that says that it is made for the midst of a save.
+func IsStep(from, to *wire.Place) bool {
+	return IsTemporary(string(to.Name)) || OfMove(from, to) == Backup
+}
+
 // OfMove takes more names for backups than IsBackup does, since a wrong guess here only costs time.
 func OfMove(from, to *wire.Place) Step {
 	stem := bytes.TrimSuffix(from.Name, []byte(path.Ext(string(from.Name))))

@@ -64,6 +64,11 @@ func (e Evidence) Wait() time.Duration {
 	return timings.LongStep
 }
 
+// longestRendering takes the place of timings.Rendering while the program works, and nothing awaits its move.
+const longestRendering = 10 * timings.Rendering
+
+func (e Evidence) isRendering() bool { return e.Step == Backup && e.Knew && e.Job == seen.Working }
+
 // Left returns how much longer a change waits before its job is looked at again, or zero if it has settled.
 // Each look doubles the wait, so that a change costs five looks, or nine for a backup.
 func (e Evidence) Left(waited time.Duration) time.Duration {

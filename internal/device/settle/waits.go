@@ -18,8 +18,9 @@ type Change struct {
 
 // Wait keeps a change from becoming an op.
 type Wait struct {
-	Until  time.Time
-	Change *Change // If set, its job is looked at then, and the wait may go on.
+	Until   time.Time
+	Change  *Change // If set, its job is looked at then, and the wait may go on.
+	Awaited bool    // By a later change, a colleague's revision or a person.
 }
 
 func (w Wait) made() time.Time {
@@ -41,6 +42,17 @@ func (ws Waits[K]) Due(now time.Time) Waits[K] {
 		}
 	}
 	return due
+}
+
+// Await asks about each for which that matters. With nil, all are awaited.
+func (ws Waits[K]) Await(isAwaited func(K) bool) Waits[K] {
+	for k, w := range ws {
+		if w.Change != nil && w.Change.Step == Backup && (isAwaited == nil || isAwaited(k)) {
+			w.Awaited = true
+			ws[k] = w
+		}
+	}
+	return ws
 }
 
 func (w Wait) unpacks() bool { return w.Change != nil && w.Change.Step == Unpack }
@@ -72,7 +84,10 @@ func (ws Waits[K]) Left(jobs seen.Jobs, now time.Time) map[K]time.Duration {
 		if w.Change != nil {
 			evidence := w.Change.Evidence
 			evidence.Job = jobs.Of(w.Change.Lineage)
-			left[k] = evidence.Left(now.Sub(w.Change.Made))
+			waited := now.Sub(w.Change.Made)
+			if left[k] = evidence.Left(waited); left[k] == 0 && !w.Awaited && evidence.isRendering() && waited < longestRendering {
+				left[k] = timings.LongStep
+			}
 		}
 	}
 	return left
