@@ -22,11 +22,19 @@ func (a *Admin) RemoveMembers(ctx context.Context, folder string, members []stri
 		return err
 	}
 	for _, who := range members[:min(len(members), checkedRemovals)] {
-		if route := a.routeTo(ctx, folder, who); route != "" {
-			a.Warn(fmt.Sprintf("%s still has %q, through %s.", who, folder, route))
+		if warning := a.StillHas(ctx, folder, who); warning != "" {
+			a.Warn(warning)
 		}
 	}
 	return nil
+}
+
+// StillHas returns a warning if someone whose grant has ended has the folder by another.
+func (a *Admin) StillHas(ctx context.Context, folder, who string) string {
+	if route := a.routeTo(ctx, folder, who); route != "" {
+		return fmt.Sprintf("%s still has %q, through %s.", who, folder, route)
+	}
+	return ""
 }
 
 // routeTo is empty unless a device or a user is known to have a folder.

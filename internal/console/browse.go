@@ -20,7 +20,7 @@ type view map[string]any
 
 // listing reads the page of a list that the address asks for.
 func listing(r *http.Request) *wire.ListRequest {
-	return &wire.ListRequest{Page: []byte(r.FormValue("page")), Prefix: r.FormValue("prefix"), Limit: pageSize}
+	return &wire.ListRequest{Page: []byte(r.FormValue("page")), Prefix: typed(r, "prefix"), Limit: pageSize}
 }
 
 func (c *console) folders(ctx context.Context, r *http.Request) (any, error) {
@@ -72,7 +72,7 @@ func (c *console) folder(ctx context.Context, r *http.Request) (any, error) {
 	recent, err := c.revisions(ctx, &wire.HistoryRequest{Folder: folder.Id, AfterSeq: head - min(head, 2*listed)})
 	slices.Reverse(recent.Rows)
 	recent.Folder = folder.Name
-	return view{"Name": folder.Name, "Usage": c.usage(ctx, folder), "Members": members, "Recent": recent, "Device": r.FormValue("device")}, err
+	return view{"Folder": folder, "Name": folder.Name, "Usage": c.usage(ctx, folder), "Members": members, "Recent": recent, "Device": r.FormValue("device")}, err
 }
 
 func (c *console) history(ctx context.Context, r *http.Request) (any, error) {
@@ -85,20 +85,20 @@ func (c *console) history(ctx context.Context, r *http.Request) (any, error) {
 	if r.Form.Has("search") {
 		return c.find(ctx, folder, typed, page)
 	}
-	meant := meantPath(typed, folder.Name)
+	readings, part := meantPaths(typed, folder.Name)
 	if file, err := strconv.ParseUint(r.FormValue("file"), 10, 64); err == nil {
 		if typed, err = c.presentPath(ctx, folder.Id, file); err != nil {
 			return nil, err
 		}
 	}
-	for _, path := range slices.Compact([]string{typed, meant}) {
+	for _, path := range slices.Compact(append([]string{typed}, readings...)) {
 		table, err := c.revisions(ctx, &wire.HistoryRequest{Folder: folder.Id, Path: []byte(path), AfterSeq: after, WithConflictCopies: true, WithEarlierFiles: true})
 		if code := rpc.CodeOf(err); err == nil || code != rpc.NotFound && code != rpc.Invalid {
 			table.Folder = folder.Name
 			return view{"Path": path, "Table": table}, err
 		}
 	}
-	return c.find(ctx, folder, meant, page)
+	return c.find(ctx, folder, part, page)
 }
 
 // presentPath returns where a file is, or was deleted. A link names the file, since its revision's name may be another's by now.
@@ -114,13 +114,17 @@ func (c *console) presentPath(ctx context.Context, folder, file uint64) (string,
 	}
 }
 
-// meantPath reads a path as people paste it: from a mount or from `vouch status`, and with spaces, quotes or stars around it.
-func meantPath(typed, folder string) string {
+// meantPaths reads a path as people paste it: from a mount or from `vouch status`, and with spaces, quotes or stars around it.
+// The folder's name further along a relative path may be a directory's, so what follows it is only a part to search for.
+func meantPaths(typed, folder string) (paths []string, part string) {
 	path := strings.Trim(typed, " \t*\"'")
-	if _, within, found := strings.Cut("/"+path, "/"+folder+"/"); found {
-		return within
+	before, within, found := strings.Cut("/"+path, "/"+folder+"/")
+	if !found {
+		return []string{path}, path
+	} else if before == "" || path[0] == '/' || path[0] == '~' {
+		return []string{path, within}, within
 	}
-	return path
+	return []string{path}, within
 }
 
 // find lists the files that a text is part of, each with its newest revision.

@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/dustin/go-humanize"
+	lru "github.com/hashicorp/golang-lru/v2"
 	"github.com/hashicorp/golang-lru/v2/expirable"
 
 	"vouch/internal/access"
@@ -23,6 +24,7 @@ import (
 	"vouch/internal/health"
 	"vouch/internal/quiet/quiethttp"
 	"vouch/internal/rpc"
+	"vouch/internal/wire"
 )
 
 //go:embed pages static
@@ -61,7 +63,8 @@ type console struct {
 	admin    *cluster.Admin
 	door     *door
 	watch    *watcher
-	previews *expirable.LRU[string, *preview]
+	previews map[wire.Visitor_Role]*expirable.LRU[string, *preview] // So that a viewer's cannot push out an administrator's.
+	sent     *lru.Cache[string, struct{}]
 	revoking sync.Mutex
 }
 
@@ -69,8 +72,12 @@ type console struct {
 func Serve(ctx context.Context, listener net.Listener, admin *cluster.Admin, password string) error {
 	c := &console{
 		admin: admin, door: newDoor(admin, password), watch: newWatcher(admin),
-		previews: expirable.NewLRU[string, *preview](8, nil, time.Hour),
+		previews: map[wire.Visitor_Role]*expirable.LRU[string, *preview]{},
 	}
+	for _, role := range []wire.Visitor_Role{wire.Visitor_VIEWER, wire.Visitor_ADMINISTRATOR} {
+		c.previews[role] = expirable.NewLRU[string, *preview](8, nil, time.Hour)
+	}
+	c.sent, _ = lru.New[string, struct{}](keptForms) // It only fails for a bad size.
 	go c.watch.run(ctx)
 	return quiethttp.Serve(ctx, listener, c.routes())
 }
@@ -89,7 +96,7 @@ func (c *console) routes() http.Handler {
 	private.Handle("GET /folders", page("folders", c.folders))
 	private.Handle("GET /folder", page("folder", c.folder))
 	private.Handle("GET /history", page("history", c.history))
-	private.Handle("GET /rewind", page("rewind", c.previewRewind))
+	private.Handle("GET /rewind", action(c.previewRewind))
 	private.Handle("GET /preview", page("rewind", c.previewPage))
 	private.Handle("POST /rewind", action(c.rewind))
 	private.Handle("GET /rewound", page("rewound", c.rewound))
@@ -102,7 +109,7 @@ func (c *console) routes() http.Handler {
 	public := http.NewServeMux()
 	public.Handle("GET /static/", http.FileServerFS(assets))
 	c.door.route(public)
-	public.Handle("/", c.door.guard(c.brieflyInOutage(private)))
+	public.Handle("/", c.door.guard(c.brieflyInOutage(c.admit(private))))
 	return http.NewCrossOriginProtection().Handler(http.MaxBytesHandler(public, 64<<10))
 }
 
@@ -124,7 +131,7 @@ func page(name string, load func(context.Context, *http.Request) (any, error)) h
 		ctx, cancel := context.WithTimeout(r.Context(), pageTimeout)
 		defer cancel()
 		if data, err := load(ctx, r); err != nil {
-			renderError(w, err)
+			renderError(w, outcomeOf(r, err))
 		} else {
 			render(w, http.StatusOK, name, data)
 		}
@@ -137,7 +144,7 @@ func action(act func(context.Context, *http.Request) (next string, _ error)) htt
 		ctx, cancel := context.WithTimeout(r.Context(), pageTimeout)
 		defer cancel()
 		if next, err := act(ctx, r); err != nil {
-			renderError(w, err)
+			renderError(w, outcomeOf(r, err))
 		} else {
 			http.Redirect(w, r, next, http.StatusSeeOther)
 		}
@@ -145,16 +152,19 @@ func action(act func(context.Context, *http.Request) (next string, _ error)) htt
 }
 
 func renderError(w http.ResponseWriter, err error) {
-	status := http.StatusServiceUnavailable
+	render(w, statusOf(err), "error", health.Cause(err))
+}
+
+func statusOf(err error) int {
 	switch rpc.CodeOf(err) {
 	case rpc.NotFound:
-		status = http.StatusNotFound
+		return http.StatusNotFound
 	case rpc.Exists:
-		status = http.StatusConflict
+		return http.StatusConflict
 	case rpc.Invalid:
-		status = http.StatusBadRequest
+		return http.StatusBadRequest
 	}
-	render(w, status, "error", health.Cause(err))
+	return http.StatusServiceUnavailable
 }
 
 func render(w http.ResponseWriter, status int, name string, data any) {

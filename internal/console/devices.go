@@ -108,26 +108,22 @@ func devicePage(name string) string { return "/device?name=" + url.QueryEscape(n
 
 // keyOf tells a device from any other that has had its name. Enrolling does not change it.
 func keyOf(device *wire.Device) string {
-	if len(device.TokenKey) > 0 {
+	if len(device.GetTokenKey()) > 0 {
 		return hex.EncodeToString(device.TokenKey)
 	}
-	return hex.EncodeToString(device.PublicKey)
+	return hex.EncodeToString(device.GetPublicKey())
 }
 
 // revoke does nothing to a revoked device, so a form that is sent twice is logged once.
 func (c *console) revoke(ctx context.Context, r *http.Request) (next string, _ error) {
 	name := r.FormValue("name")
-	if r.FormValue("confirm") != name {
+	if typed(r, "confirm") != name {
 		return "", rpc.Errorf(rpc.Invalid, "Nothing was revoked: type the device's name to confirm.")
 	}
 	c.revoking.Lock()
 	defer c.revoking.Unlock()
 	access, err := c.admin.Meta.Access(ctx, &wire.AccessRequest{Device: name})
-	switch {
-	case err != nil:
-	case r.Form.Has("key") && r.FormValue("key") != keyOf(access.Device):
-		err = rpc.Errorf(rpc.Invalid, "Nothing was revoked: the name %s has been added again since that page was loaded.", name)
-	case !access.Device.Revoked:
+	if err == nil && !access.Device.Revoked {
 		err = c.admin.Change(ctx, &wire.Change{RevokeDevices: []string{name}})
 	}
 	if err == nil && r.Form.Has("wipe") {

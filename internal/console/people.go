@@ -63,7 +63,7 @@ func typed(r *http.Request, field string) string { return strings.TrimSpace(r.Fo
 
 // typedNames splits a list of users or devices.
 func typedNames(r *http.Request) []string {
-	return strings.FieldsFunc(r.FormValue("names"), func(c rune) bool { return unicode.IsSpace(c) || c == ',' || c == ';' })
+	return slices.Compact(slices.Sorted(strings.FieldsFuncSeq(r.FormValue("names"), func(c rune) bool { return unicode.IsSpace(c) || c == ',' || c == ';' })))
 }
 
 func pageOf(kind, name string) string { return "/" + kind + "?name=" + url.QueryEscape(name) }
@@ -123,7 +123,7 @@ func (c *console) changeMember(ctx context.Context, r *http.Request) (next strin
 		return "", errBlankForm
 	}
 	m := &wire.Membership{Folder: typed(r, "folder"), Device: r.FormValue("kind") + typed(r, "who"), Permission: wire.Permission(permission)}
-	if until := typed(r, "until"); until != "" {
+	if until := typed(r, "until"); until != "" && until != "for good" {
 		if m.UntilNs, err = access.ParseUntil(until, time.Now().UTC()); err != nil {
 			return "", rpc.Errorf(rpc.Invalid, "Nothing was changed: %v.", err)
 		}
@@ -132,7 +132,12 @@ func (c *console) changeMember(ctx context.Context, r *http.Request) (next strin
 	if party := access.ParseWho(m.Device); party != nil && r.Form.Has("stay") {
 		next = pageOf(access.Word(party.Kind), party.Name)
 	}
-	return next, c.admin.Change(ctx, &wire.Change{Memberships: []*wire.Membership{m}})
+	if err = c.admin.Change(ctx, &wire.Change{Memberships: []*wire.Membership{m}}); err == nil && m.Permission == wire.Permission_NONE {
+		if warning := c.admin.StillHas(ctx, m.Folder, m.Device); warning != "" {
+			err = rpc.Errorf(rpc.Exists, "That grant was removed, but %s", warning)
+		}
+	}
+	return next, err
 }
 
 func (c *console) changeFolder(ctx context.Context, r *http.Request) (next string, _ error) {
@@ -152,6 +157,11 @@ func (c *console) changeFolder(ctx context.Context, r *http.Request) (next strin
 
 func (c *console) invite(ctx context.Context, r *http.Request) (any, error) {
 	user, device := typed(r, "name"), typed(r, "device")
+	if access, err := c.admin.Meta.Access(ctx, &wire.AccessRequest{Device: device}); err != nil && rpc.CodeOf(err) != rpc.NotFound {
+		return nil, err
+	} else if had := access.GetDevice(); had != nil && (had.User != user || len(had.PublicKey) > 0) {
+		return nil, rpc.Errorf(rpc.Exists, "No token was made: the device %q already exists. Choose another name. `vouch admin device add` can take a revoked one's, which gives up its held files and any later wipe.", device)
+	}
 	tokens, err := c.admin.AddDevicesOf(ctx, user, []string{device}, week)
 	if err != nil {
 		return nil, err

@@ -74,30 +74,30 @@ func justBefore(timeNs int64) string {
 	return moment(timeNs - 1)
 }
 
-func (c *console) previewRewind(ctx context.Context, r *http.Request) (any, error) {
+func (c *console) previewRewind(ctx context.Context, r *http.Request) (next string, _ error) {
 	folder, err := c.admin.Meta.Folder(ctx, r.FormValue("folder"))
 	if err != nil {
-		return nil, err
+		return "", err
 	}
 	to, err := time.Parse("2006-01-02T15:04:05", r.FormValue("to"))
 	if err != nil { // Browsers leave out seconds that are zero.
 		to, err = time.Parse("2006-01-02T15:04", r.FormValue("to"))
 	}
 	if err != nil || to.Year() < 2000 || to.After(time.Now()) {
-		return nil, rpc.Errorf(rpc.Invalid, "%q is not a past date and time.", r.FormValue("to"))
+		return "", rpc.Errorf(rpc.Invalid, "%q is not a past date and time.", r.FormValue("to"))
 	}
 	p := &preview{ID: rand.Text(), Folder: folder, About: "to " + to.Format(time.DateTime+".999") + " UTC", started: make(chan struct{}), done: make(chan struct{})}
-	if p.Device = r.FormValue("device"); p.Device != "" {
+	if p.Device = typed(r, "device"); p.Device != "" {
 		p.About += ", undoing only " + p.Device
 	}
 	p.request = &wire.RewindRequest{Folder: folder.Id, ToTimeNs: to.UnixNano(), Device: p.Device}
 	plan, err := c.admin.PlanRewind(ctx, p.request)
 	if err != nil {
-		return nil, err
+		return "", err
 	}
 	p.Changes, p.Left = plan.Changes(), plan.Left()
-	c.previews.Add(p.ID, p)
-	return p.page(0), nil
+	c.previews[c.door.lastRole(r)].Add(p.ID, p)
+	return "/preview?preview=" + p.ID, nil
 }
 
 func (c *console) previewPage(_ context.Context, r *http.Request) (any, error) {
@@ -110,8 +110,10 @@ func (c *console) previewPage(_ context.Context, r *http.Request) (any, error) {
 }
 
 func (c *console) keptPreview(r *http.Request) (*preview, error) {
-	if p, found := c.previews.Get(r.FormValue("preview")); found {
-		return p, nil
+	for _, kept := range c.previews {
+		if p, found := kept.Get(r.FormValue("preview")); found {
+			return p, nil
+		}
 	}
 	return nil, rpc.Errorf(rpc.NotFound, "That preview is no longer kept, so this request changed nothing. The audit log says whether its rewind was made earlier.")
 }
@@ -156,6 +158,8 @@ func (c *console) rewound(ctx context.Context, r *http.Request) (any, error) {
 	}
 	list, _ := c.admin.Meta.Devices(ctx, &wire.ListRequest{Prefix: p.Device, Limit: 1}) // The outcome matters more than the reminder.
 	alarmed := slices.ContainsFunc(list.GetRecords(), func(d *wire.DeviceRecord) bool { return d.MassChange != nil && d.MassChange.Device == p.Device })
-	damage := slices.DeleteFunc(c.admin.Survey.Stops(ctx).List, func(b *wire.Brake) bool { return b.Folder != p.Folder.Id || b.Cleared || b.Harmed.GetFiles() == 0 })
+	damage := slices.DeleteFunc(c.admin.Survey.Stops(ctx).List, func(b *wire.Brake) bool {
+		return b.Folder != p.Folder.Id && b.Device != p.Device || b.Cleared || b.Harmed.GetFiles() == 0
+	})
 	return view{"Preview": p, "Report": &p.report, "Alarmed": alarmed, "Damage": damage}, nil
 }

@@ -84,12 +84,20 @@ func (d *door) noteAuthor(r *http.Request, user *wire.Party) error {
 	return d.admin.Meta.Note(ctx, fmt.Sprintf("user %q asks the console for %.50q with %.300s", user.Name, r.URL.Path, r.Form.Encode()))
 }
 
+// lastRole is a viewer's for a session that has ended.
+func (d *door) lastRole(r *http.Request) wire.Visitor_Role {
+	if s, known := d.sessions.Get(d.session(r)); known && wire.Visitor_Role(s.role.Load()) == wire.Visitor_ADMINISTRATOR {
+		return wire.Visitor_ADMINISTRATOR
+	}
+	return wire.Visitor_VIEWER
+}
+
 // roleStyle spares a viewer the buttons that guard would refuse.
 func (d *door) roleStyle(w http.ResponseWriter, r *http.Request) {
 	w.Header().Set("Content-Type", "text/css")
 	w.Header().Set("Cache-Control", "no-store")
-	if s, known := d.sessions.Get(d.session(r)); known && wire.Visitor_Role(s.role.Load()) == wire.Visitor_VIEWER {
-		fmt.Fprint(w, `main form[method=post] { display: none !important } .brand::after { content: " (viewer)" }`)
+	if d.lastRole(r) == wire.Visitor_VIEWER {
+		fmt.Fprint(w, `main form[method=post]:not(.tells), .tells :is(button, input) { display: none !important } .brand::after { content: " (viewer)" }`)
 	}
 }
 

@@ -19,6 +19,7 @@ type Site struct {
 	Port        uint32   `json:"port"`
 	Caches      []string `json:"caches"`
 	Connected   uint32   `json:"connected"`
+	Unsure      bool     `json:"unsure,omitempty"` // Some gateway did not answer, so the counts may be short.
 	Received    struct {
 		Servers uint64 `json:"servers"`
 		Site    uint64 `json:"site"`

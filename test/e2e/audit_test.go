@@ -80,11 +80,11 @@ func TestTheAuditLogSaysWhatBecameOfARewind(t *testing.T) {
 	bed.Sync()
 	address := "/rewind?folder=shared&to=" + moment.UTC().Format("2006-01-02T15:04:05") + "&device="
 	preview := func() url.Values {
-		page := v.get(address + "dev2")
+		page := v.get(address + "dev2+")
 		require.Contains(t, page, "built-on")
 		return url.Values{"preview": regexp.MustCompile(`name="preview" value="(\w+)"`).FindStringSubmatch(page)[1:]}
 	}
-	require.Contains(t, v.get(address+"dev2+"), "no such device")
+	require.Contains(t, v.get(address+"dev22"), "no such device")
 
 	form, down := preview(), []string{"block1", "block2", "block3"}
 	for _, name := range down {

@@ -2,6 +2,7 @@ package survey
 
 import (
 	"context"
+	"slices"
 	"sync"
 
 	"vouch/internal/health"
@@ -30,7 +31,9 @@ func (s *Surveyor) Sites(ctx context.Context) (sites []health.Site, _ error) {
 		for _, reply := range replies {
 			traffic.Add(reply.GetSites()[listed.Site.Name])
 		}
-		sites = append(sites, health.JudgeSite(listed, m.Servers, traffic))
+		site := health.JudgeSite(listed, m.Servers, traffic)
+		site.Unsure = slices.Contains(replies, nil)
+		sites = append(sites, site)
 	}
 	return sites, nil
 }
