@@ -4,10 +4,12 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"syscall"
 
 	"vouch/internal/device/record"
 	"vouch/internal/disk"
+	"vouch/internal/wire"
 )
 
 // Apply makes the version's body hold it, and returns its manifest. That is free
@@ -39,6 +41,9 @@ func (v *Version) Apply() (Manifest, error) {
 	}
 	if err := v.store.Sync(v); err != nil {
 		return Manifest{}, err
+	}
+	if slices.ContainsFunc(wire.SplitHashes(v.content.Hashes), isStandIn) {
+		v.madeOf.Store(new(v.recipe()))
 	}
 	applied, err := v.applyInPlace()
 	if err == nil && !applied {

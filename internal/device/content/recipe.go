@@ -24,7 +24,9 @@ type layer struct {
 func (v *Version) recipe() recipe {
 	v.mu.RLock()
 	defer v.mu.RUnlock()
-	if v.flat {
+	if r := v.madeOf.Load(); r != nil {
+		return *r
+	} else if v.flat {
 		return recipe{{Content: v.content.CloneVT()}}
 	}
 	r := recipe{{v.content.CloneVT(), v.state.Current.CloneVT()}}
@@ -99,7 +101,7 @@ func (r recipe) complete(data []byte, block int, fetch func(*wire.Content, int) 
 			continue
 		case source != record.Base && of.Layout.Match(offset, page):
 			continue
-		case block >= blockCount(of.Content):
+		case block >= blockCount(of.Content) || isStandIn(of.Content.BlockHash(block)):
 			return quarantine.ErrChanged
 		case fetched[depth] == nil:
 			var err error

@@ -21,6 +21,16 @@ func TestAFragmentIsCompletedFromTheServers(t *testing.T) {
 		"a draft on demand": func(r *rig, old, page []byte) (quarantine.Item, error) {
 			return r.edit(onDemand(r, old), page, at).SetAside("torn")
 		},
+		"saves that were applied without their base": func(r *rig, old, page []byte) (quarantine.Item, error) {
+			first := r.seal(r.edit(onDemand(r, old), page[:pageSize], at))
+			second := r.seal(r.edit(first, page[pageSize:], at+pageSize))
+			for _, v := range []*Version{first, second} {
+				require.NoError(t, v.Hash(r.ctx, func(error) bool { return true }))
+			}
+			_, err := second.Apply()
+			require.NoError(t, err)
+			return second.SetAside("torn")
+		},
 		"a draft on a crowded disk": func(r *rig, old, page []byte) (quarantine.Item, error) {
 			r.publish(old)
 			d := r.edit(r.stored(old), page, at)
@@ -30,7 +40,7 @@ func TestAFragmentIsCompletedFromTheServers(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			r := newRig(t, 1)
-			old, page := r.data(2*blockSize+100), r.data(pageSize)
+			old, page := r.data(2*blockSize+100), r.data(2*pageSize)
 			item, err := setAside(r, old, page)
 			require.NoError(t, err)
 			require.True(t, item.IsFragment())

@@ -33,6 +33,7 @@ type Version struct {
 	durable atomic.Bool
 
 	writeOut writeOut
+	madeOf   atomic.Pointer[recipe] // Set if it was applied with a stand-in, which says nothing of its block.
 
 	mu sync.RWMutex
 	// Changed only under both mu and the store's lock.
