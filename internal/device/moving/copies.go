@@ -37,28 +37,32 @@ func (m Moves) Refuse(original tree.File, to *tree.Folder, place *wire.Place, ru
 	}
 }
 
+// comingTo returns the entry that a refused rename, of it or of a directory above it, is taking to a place.
+func (m Moves) comingTo(f *tree.Folder, place *wire.Place) (original tree.File, run uint64, isRecent bool) {
+	refused, found := decode[refusal](m.Index.Get(m.refusalAt(f, place)))
+	if found {
+		original = m.get(tree.FolderWithID(m.Core, refused.Folder).Key(refused.Original))
+	}
+	for _, directory := range m.originalsOf(f.Key(place.Directory)) {
+		if above, _, _ := m.recorded(directory); above.Link.ByRename && !original.Exists() {
+			original, refused.Run = m.Core.Child(directory, string(place.Name)), above.Copier
+		}
+	}
+	return original, refused.Run, !found || m.isRecent(refused.AtNs)
+}
+
 // Create runs as a program makes a name, and returns the entry that it is moving there, if any.
-func (m Moves) Create(e tree.File) (original tree.File) {
+func (m Moves) Create(e tree.File) tree.File {
 	if m.isIdle() {
 		return tree.File{}
 	}
-	row := m.refusalAt(e.Folder, e.Place)
-	refused, found := decode[refusal](m.Index.Get(row))
-	if found {
-		m.Index.Delete(row)
-		original = m.get(tree.FolderWithID(m.Core, refused.Folder).Key(refused.Original))
-	}
-	for _, directory := range m.originalsOf(e.Folder.Key(e.Place.Directory)) {
-		if above, _, _ := m.recorded(directory); above.Link.ByRename && !original.Exists() {
-			original, refused.Run = m.Core.Child(directory, string(e.Place.Name)), above.Copier
-		}
-	}
-	if !original.Exists() {
+	original, run, isRecent := m.comingTo(e.Folder, e.Place)
+	if tree.SetRow(m.Index, m.refusalAt(e.Folder, e.Place), nil); !original.Exists() {
 		return tree.File{}
 	}
-	if original.Kind == e.Kind && (!found || m.isRecent(refused.AtNs)) {
-		m.tie(original, e, record{Link: link{ByRename: true}, Copied: m.versionOf(original), Copier: refused.Run, BeganNs: m.Tick()})
-		m.Core.State(original.Folder).lastCopy = lastCopy{refused.Run, m.Tick()}
+	if original.Kind == e.Kind && isRecent {
+		m.tie(original, e, record{Link: link{ByRename: true}, Copied: m.versionOf(original), Copier: run, BeganNs: m.Tick()})
+		m.Core.State(original.Folder).lastCopy = lastCopy{run, m.Tick()}
 	}
 	return original
 }

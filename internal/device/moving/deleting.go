@@ -7,6 +7,7 @@ import (
 	"vouch/internal/device/entry"
 	"vouch/internal/device/timings"
 	"vouch/internal/device/tree"
+	"vouch/internal/wire"
 )
 
 // A move may delete only what it has copied.
@@ -138,7 +139,28 @@ func (m Moves) isAddition(directory tree.File, r record, e tree.File, arrivedNs 
 		return false
 	}
 	return r.Link.ByRename || bytes.Equal(directory.Place.Name, m.get(m.keyOf(r)).GetPlace().GetName()) ||
-		!slices.ContainsFunc(m.Core.State(e.Folder).reads.latest(m.versionOf(e).Sum), func(r read) bool { return r.file == e.ID })
+		!slices.ContainsFunc(m.Core.State(e.Folder).reads.latest(m.versionOf(e).Sum), func(r read) bool { return r.file == e.ID }) ||
+		m.wasCopiedWhole(directory, r)
+}
+
+// wasCopiedWhole reports a directory none of whose first few older files lacks a copy.
+func (m Moves) wasCopiedWhole(directory tree.File, r record) bool {
+	var ids []uint64
+	for id := range m.Core.Children(directory.Key) {
+		if ids = append(ids, id); len(ids) == maxAlike {
+			break
+		}
+	}
+	for id := range m.Core.Leavers(directory.Key) {
+		if ids = append(ids, id); len(ids) == 2*maxAlike {
+			break
+		}
+	}
+	return r.Link.Copy != wire.RootDirectory && !slices.ContainsFunc(ids, func(id uint64) bool {
+		e := m.Core.Get(directory.Folder.Key(id))
+		_, _, isCopied := m.recorded(e.Key)
+		return !isCopied && m.versionOf(e).Size > 0 && e.Saved.GetArrivedNs() <= r.BeganNs
+	})
 }
 
 // spareArrivals runs as a directory that was copied goes. It brings back what colleagues had added since the copying began.

@@ -170,6 +170,10 @@ func (m Moves) await(e tree.File, r record, position uint64) (holdsUpFolder bool
 func (m Moves) KeepsHistoryApart(e tree.File) bool {
 	r, found := m.in(m.Waiting, e.Key)
 	keeps := !e.IsDir() && (m.fateOf(r) == Lost || m.fateOf(r).Waits() && m.Tick() > r.RefillUntilNs)
+	if keeps && e.Agreed != nil {
+		coming, _, _ := m.comingTo(e.Folder, e.Agreed.Place)
+		keeps = coming.Key != m.keyOf(r) // Otherwise it is being moved back.
+	}
 	if found && !keeps {
 		m.forget(e.Key)
 	}
@@ -209,6 +213,9 @@ func (m Moves) Changed(e tree.File) {
 	case ops.First == 0 && e.Exists() && m.Parks(e.Key): // Its deletion was discarded.
 		m.forget(e.Key)
 	case ops.First == 0 && isOvertaken(e) && m.Parks(e.Key):
+		if e.Alive() && isAside(e.Remote.Place) {
+			m.Core.Notify(m.Core.Path(e), "a colleague changed it while it was being moved to another folder, so it stays. Another file has its former name")
+		}
 		m.forget(e.Key)
 		m.Core.Abandon(e.Key)
 	}

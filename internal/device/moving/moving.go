@@ -6,6 +6,7 @@
 package moving
 
 import (
+	"bytes"
 	"fmt"
 
 	"vouch/internal/device/plan"
@@ -65,3 +66,5 @@ func Aside(place *wire.Place, isNeeded func(*wire.Place) bool) *wire.Place {
 		}
 	}
 }
+
+func isAside(place *wire.Place) bool { return bytes.Contains(place.Name, []byte(" (moving")) }
