@@ -60,12 +60,18 @@ func (l *List) Add(job *Errand) {
 
 // Remember adds one that outlasts a restart.
 func (l *List) Remember(job *Errand) {
-	l.Promise(job.ID, job.Aside)
+	l.store(job.ID, job.Aside)
 	l.Add(job)
 }
 
-// Promise records that a draft is bound for quarantine, should the client stop before its errand is added.
+// Promise records that a draft is bound for quarantine, should the client stop before its errand is added. The first reason stands.
 func (l *List) Promise(id uint64, aside *entry.Aside) {
+	if l.Promised(id) == nil {
+		l.store(id, aside)
+	}
+}
+
+func (l *List) store(id uint64, aside *entry.Aside) {
 	value, _ := aside.MarshalVT()
 	l.Index.Put(l.Table.Key(id), value)
 }

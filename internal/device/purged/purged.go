@@ -24,7 +24,7 @@ type Core interface {
 	tree.Tree
 	// Drop keeps nothing of a file, not even work that builds on it. The core is locked.
 	Drop(tree.Key)
-	// SetAsideSince quarantines a file's unsent save, if that was made after a time. The core is locked.
+	// SetAsideSince quarantines the unsent saves, draft and journals that a file has gained since a time. The core is locked.
 	SetAsideSince(_ tree.Key, timeNs int64, reason string)
 	// FinishErrands returns once all that is on its way to quarantine is there. The core is not locked.
 	FinishErrands() error
@@ -49,7 +49,7 @@ func In(revisions []*wire.Revision) (purges []*wire.Purge) {
 	return purges
 }
 
-// savedBetween marks the one item of a purged file that a repeated purge leaves.
+// savedBetween marks the items of a purged file that a repeated purge leaves.
 const savedBetween = "replaced: " + wire.WasPurged + " again, after the servers went back, and this was saved in between"
 
 // doomed is what a quarantine must lose. Its paths are within the folder.
