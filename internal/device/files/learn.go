@@ -50,7 +50,7 @@ func (c *Core) Learn(update *wire.Update) error {
 				break
 			}
 			f.Cursor = revision.Cursor()
-			f.noteFork(revision)
+			restores.NoteFork(f.shared(), revision)
 			c.cfg.Observer.Learned(f.Id, revision)
 			c.rebuilder.NotePassed(f.shared().Key(revision.File))
 			if c.takeRemote(f, revision); revision.Device == c.cfg.Device {
@@ -68,13 +68,6 @@ func (c *Core) Learn(update *wire.Update) error {
 	done()
 	c.downloadInline(arrived)
 	return err
-}
-
-// noteFork hears of a fork that a folder's log has led through. A snapshot may have told of it already.
-func (f *folder) noteFork(revision *wire.Revision) {
-	if n := len(f.Forks); revision.Fork != 0 && (n == 0 || f.Forks[n-1].Id != revision.Fork) {
-		f.Forks = append(f.Forks, &wire.Fork{Id: revision.Fork, Seq: revision.Seq - 1})
-	}
 }
 
 // takeRemote puts a revision in the remote tree.
@@ -125,26 +118,10 @@ func (c *Core) changeKind(e *file, kind wire.Kind) {
 	e.Kind, e.Earlier, e.Unsent, e.AttributesUnsent = kind, nil, nil, false
 }
 
-// snapshotPages fetches the page that a token names, or the first.
-type snapshotPages func(page []byte) (*wire.SnapshotReply, error)
-
-// each visits a page and all that follow it.
-func (next snapshotPages) each(page *wire.SnapshotReply, visit func(*wire.SnapshotReply) error) (err error) {
-	for ; err == nil; page, err = next(page.NextPage) {
-		if err = wire.CheckRevisions(page.Revisions); err == nil {
-			err = visit(page)
-		}
-		if err != nil || len(page.NextPage) == 0 {
-			break
-		}
-	}
-	return err
-}
-
 // LearnSnapshot replaces what is known of a folder. It calls pages for each page
 // until one has no NextPage. Don't call Learn for that folder meanwhile.
 func (c *Core) LearnSnapshot(id uint64, pages func(page []byte) (*wire.SnapshotReply, error)) error {
-	next := snapshotPages(pages)
+	next := restores.Pages(pages)
 	var f *folder
 	c.locked(func() { f = c.folderWithID(id) })
 	if f == nil {
@@ -156,7 +133,7 @@ func (c *Core) LearnSnapshot(id uint64, pages func(page []byte) (*wire.SnapshotR
 	}
 	defer c.expectSnapshot(f)()
 	c.takePurges(id, first.Purges)
-	eachPage := func(visit func(*wire.SnapshotReply) error) error { return next.each(first, visit) }
+	eachPage := func(visit func(*wire.SnapshotReply) error) error { return next.Each(first, visit) }
 	across, err := c.restores.Cross(f.shared(), first, eachPage)
 	if err != nil {
 		return err

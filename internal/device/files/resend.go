@@ -71,14 +71,7 @@ func (c *Core) requeue(o *op, across *restores.Crossing) {
 	c.index.Delete(queueTable.in(f, o.Position))
 	o.Position = c.nextTurn()
 	o.pushed, f.queue.Ops, c.queued[o.key()] = o.Position, append(f.queue.Ops, o), append(c.queued[o.key()], o)
-	if o.Op.Verb == wire.Op_DELETE && o.Op.SavedAfter != 0 {
-		o.Op = o.Op.CloneVT() // A commit may be on its way with the old one.
-		o.Op.First = cmp.Or(o.Op.First, &wire.FirstCommit{History: restores.HistoryOf(f.shared()), Seq: o.Op.SavedAfter + 1, Unsent: true})
-		o.Op.SavedAfter, o.Op.Crossed = across.SeenBy(o.Op), true
-	} else if across.Parting != 0 && o.Op.SavedAfter >= across.Parting { // That position would date it after the restore.
-		o.Op = o.Op.CloneVT()
-		o.Op.SavedAfter = across.Parting - 1
-	}
+	o.Op = across.Carried(o.Op)
 }
 
 // rebase has all that followed an entry's lost revision follow another.

@@ -113,6 +113,19 @@ func (c *Crossing) findMissedMoves(files []*resend.File) {
 	}
 }
 
+// Carried returns a queued op as the new history is to get it. A commit may be on its way with the old one, which stays as it is.
+func (c *Crossing) Carried(op *wire.Op) *wire.Op {
+	if op.Verb == wire.Op_DELETE && op.SavedAfter != 0 {
+		op = op.CloneVT()
+		op.First = cmp.Or(op.First, &wire.FirstCommit{History: HistoryOf(c.Folder), Seq: op.SavedAfter + 1, Unsent: true})
+		op.SavedAfter, op.Crossed = c.SeenBy(op), true
+	} else if c.Parting != 0 && op.SavedAfter >= c.Parting { // That position would date it after the restore.
+		op = op.CloneVT()
+		op.SavedAfter = c.Parting - 1
+	}
+	return op
+}
+
 // SeenBy returns how much of the new history a deletion counts as having seen. It has a position only if it was still queued.
 func (c *Crossing) SeenBy(deletion *wire.Op) uint64 {
 	const nothing = 1 // Zero would turn the rule off.

@@ -90,3 +90,10 @@ func IsAtFork(f *tree.Folder) bool {
 func SkipsFork(f *tree.Folder, revisions []*wire.Revision) bool {
 	return IsAtFork(f) && slices.ContainsFunc(revisions, func(r *wire.Revision) bool { return r.Seq == f.Cursor.Seq+1 && r.Fork == 0 })
 }
+
+// NoteFork hears of a fork that a folder's log has led through. A snapshot may have told of it already.
+func NoteFork(f *tree.Folder, revision *wire.Revision) {
+	if n := len(f.Forks); revision.Fork != 0 && (n == 0 || f.Forks[n-1].Id != revision.Fork) {
+		f.Forks = append(f.Forks, &wire.Fork{Id: revision.Fork, Seq: revision.Seq - 1})
+	}
+}
