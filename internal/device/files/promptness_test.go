@@ -23,7 +23,7 @@ func TestWhichSavesLeaveWithin30Milliseconds(t *testing.T) {
 		act              func(*member)
 	}{
 		"a picture":         {"render", true, true, saves("new", oldPicture)},
-		"a shorter picture": {"paint", false, true, saves("doc", oldPicture)},
+		"a shorter picture": {"paint", false, false, saves("doc", oldPicture)},
 		"a film of them":    {"render", true, false, saves("new", oldPicture+oldPicture)},
 		"a cut picture":     {"render", true, false, saves("new", cutPicture)},
 		"a picture that is patched": {"render", true, false, func(m *member) {

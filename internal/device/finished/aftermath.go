@@ -52,13 +52,13 @@ func (a *Aftermath) Follow(u *Use, save Save, now time.Time, mark func(reason st
 	for _, original := range u.programs {
 		p := *original
 		p.carriedOn = p.status.State == Running && (p.movedOn || p.rested >= timings.Rest || p.status.CPU-p.atClose.CPU >= timings.WindDown)
-		p.movedOn = p.movedOn && (!mayMoveOn || p.firstWrite == 0)
+		p.movedOn = p.movedOn && (!mayMoveOn || p.firstWrite == 0 || p.command.IsShell())
 		f.programs = append(f.programs, &p)
 	}
 	if !f.runsOn(save) {
 		return false
 	}
-	u.watches, u.unseen = map[ID]Watch{}, Steady{}
+	u.watches, u.unseen, u.script = map[ID]Watch{}, Steady{}, nil
 	return a.add(f)
 }
 
@@ -76,7 +76,7 @@ func (a *Aftermath) add(f *followed) (begins bool) {
 }
 
 func (h *history) runsOn(save Save) bool {
-	return slices.ContainsFunc(h.programs, func(p *program) bool { return h.mayYetFail(p, save) })
+	return h.scriptMayYetFail(save) || slices.ContainsFunc(h.programs, func(p *program) bool { return h.mayYetFail(p, save) })
 }
 
 // mayYetFail leaves out a shell, whose later commands have nothing to do with the file.
@@ -89,7 +89,11 @@ func (h *history) mayYetFail(p *program, save Save) bool {
 func (a *Aftermath) MovedOn(id ID, mayTell bool) {
 	a.drop(func(f *followed) bool {
 		switch p := f.find(id); {
-		case p == nil || mayTell && !f.MayTell:
+		case mayTell && !f.MayTell:
+			return false
+		case p == nil && id == f.opener().parent, p == f.opener() && p.command.IsShell():
+			f.isJobLeft = true
+		case p == nil, p.mayRetry(f.save): // A downloader tells only by its end.
 			return false
 		case f.mayMoveOn && p.firstWrite != 0:
 			f.mayMoveOn, p.carriedOn = false, true
@@ -112,6 +116,7 @@ func (a *Aftermath) Look(now time.Time) {
 		if reason != "" {
 			f.blame(reason)
 		}
+		f.isJobLeft = f.isJobLeft || now.Sub(f.since) > timings.Fate
 		if !f.wasLate && now.Sub(f.since) > timings.Lateness {
 			if f.wasLate = true; f.row != nil {
 				f.row.NoteLate()

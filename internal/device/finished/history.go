@@ -14,7 +14,10 @@ type history struct {
 	written  bool       // Somebody did more than create or empty the file.
 	midLine  bool       // The last write did not end a line.
 	taken    uint64     // Bytes that were written to the file.
-	resized  bool       // It has had a change that was no write.
+	writes   int
+	writers  int
+	hadSteps bool // Some other program than the opener has written.
+	resized  bool // It has had a change that was no write.
 	mapped   bool
 	released bool
 
@@ -27,6 +30,7 @@ type history struct {
 
 	lostProducer bool // That of a program which had the file.
 	orphaned     bool // The program that started the opener, to feed it, had given up by then.
+	loopedAlone  bool // A shell at a prompt wrote it line by line, for long enough to be interrupted, and ran no command that would show that.
 	complained   bool // Its shell emptied it, said as much as that a command was not found, and closed it.
 
 	presumed Status // That of Presumed, if the last writer had any such.
@@ -34,6 +38,10 @@ type history struct {
 	inScript bool // That writer did not open the file.
 	stumbled bool // A program that is now forgotten did.
 	missed   bool // The end of one was.
+	saidNo   bool // One exited with 1 before its name was learnt, as grep may.
+
+	job       Status // That of the opener's parent, if it may have laid a pipeline or a subshell.
+	isJobLeft bool   // The script has gone on, so its end says nothing of the file.
 
 	heldReaders  ids
 	heldParents  ids  // Of those.
@@ -114,9 +122,9 @@ func (h *history) needs(id ID) bool {
 func (h *history) wrote(id ID) (first bool) {
 	p := h.actor(id)
 	h.step++
-	h.written = true
+	h.written, h.writes, h.hadSteps = true, h.writes+1, h.hadSteps || p != h.opener()
 	if first = p.firstWrite == 0; first {
-		p.firstWrite, p.closesBefore = h.step, p.closes
+		p.firstWrite, p.closesBefore, h.writers = h.step, p.closes, h.writers+1
 	}
 	p.lastWrite, p.closed = h.step, 0
 	if len(h.programs) > 1 {
@@ -140,6 +148,7 @@ func (h *history) carriesOn(p, gone *program) bool {
 func (h *history) forget(needless func(*program) bool) {
 	if slices.ContainsFunc(h.programs[1:], needless) {
 		h.stumbled = h.stumbled || slices.ContainsFunc(h.programs[1:], func(p *program) bool { return p.stumbled() && needless(p) })
+		h.saidNo = h.saidNo || slices.ContainsFunc(h.programs[1:], func(p *program) bool { return p.isFalse() && needless(p) })
 		h.missed = h.missed || slices.ContainsFunc(h.programs[1:], func(p *program) bool { return h.isMissedProducer(p) && needless(p) })
 		kept := slices.DeleteFunc(slices.Clone(h.programs[1:]), needless)
 		h.programs = append(h.programs[:1], kept...)

@@ -82,10 +82,13 @@ func (h *history) verdict(save Save) (verdict Verdict) {
 			verdict = verdict.Worse(h.judge(p, save))
 		}
 	}
-	if verdict.Outcome == Finished {
-		return h.judgePresumed(save)
+	switch shell := h.opener(); {
+	case verdict.Outcome != Finished:
+		return verdict
+	case h.mayGiveUp(save) && !save.Synced && h.mayYetTell(shell, Save{Waited: save.Waited}):
+		return undecided
 	}
-	return verdict
+	return h.judgePresumed(save)
 }
 
 // Commits reports whether the close just noted makes a synced file a finished save, whatever becomes of the program.
@@ -209,7 +212,7 @@ func (h *history) mayYetTell(p *program, save Save) bool {
 	}
 	// One that closed the file because it was interrupted or failed runs straight to its end. An editor comes to rest.
 	used := p.status.CPU - p.atClose.CPU
-	if save.ProvesWhole && !h.mapped && !h.resized && h.taken >= uint64(save.Size) && !p.failed {
+	if save.ProvesWhole && save.SizeBefore == 0 && !h.mapped && !h.resized && h.taken >= uint64(save.Size) && !p.failed {
 		return (p.rested < timings.Rest || h.errorsHidden) && (save.Waited < timings.Glance || p.status.Busy && used == 0)
 	}
 	mayBeEnding := p.rested < timings.Rest && used < timings.WindDown

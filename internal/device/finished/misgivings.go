@@ -11,7 +11,8 @@ const (
 	endMissed      = "Vouch could not learn how the program writing it ended"
 	producerFailed = "a program that may have been piping it was stopped, or ended with an error"
 	producerMissed = "it is shorter than before, and Vouch could not learn how a program that may have been piping it ended"
-	stepFailed     = "it is shorter than before, and a step of the job that wrote it was stopped, or ended with an error"
+	stepFailed     = "a step of the job that wrote it was stopped, or ended with an error"
+	loopUnseen     = "a shell wrote it in a loop at a prompt, and Vouch could not learn whether that was interrupted"
 )
 
 // presumesStarved reports a failure that is unlikely to be an answer such as grep's, or an earlier command's.
@@ -19,6 +20,9 @@ func (h *history) presumesStarved() bool {
 	s := h.presumed
 	return !h.stopsReading && (s.WasStruck() || s.Overlapped && s.Code > 1 && !h.inScript)
 }
+
+// wasProducer tells a failure of Presumed from that of a question, such as the "grep -q" before a here-document.
+func (s Status) wasProducer() bool { return s.Overlapped || s.LostProducer && s.Code != 1 }
 
 // judgePresumed wants a second sign, since the program that failed may have had no part in the pipeline.
 func (h *history) judgePresumed(save Save) Verdict {
@@ -47,10 +51,14 @@ func (h *history) Misgiving(save Save) string {
 	}):
 		return endMissed
 	case h.stopsReading:
-	case h.presumed.Stumbled() && (save.shrank() || h.presumed.Overlapped && !h.inScript):
+	case h.presumed.Stumbled() && (save.shrank() || h.presumed.wasProducer()):
 		return producerFailed
+	case h.stumbled, h.presumed.ExcusedStep, h.gaveUp(save), h.jobFailed(), some(func(p *program) bool { return h.wasExcused(p, save) }):
+		return stepFailed
+	case h.loopedAlone:
+		return loopUnseen
 	case !save.shrank():
-	case h.stumbled, h.presumed.ExcusedStep, some(func(p *program) bool { return h.wasExcused(p, save) }):
+	case h.saidNo, some((*program).isFalse):
 		return stepFailed
 	case (h.presumed.Missed || h.presumed.MissedSteps) && !save.Synced, h.missed, some(h.isMissedProducer):
 		return producerMissed
@@ -67,12 +75,17 @@ func (h *history) isMissedProducer(p *program) bool {
 func (p *program) mayHaveUnwound(save Save) bool { return !p.movedOn && !p.vouches(save) }
 
 func (p *program) stumbled() bool {
-	isFalse := p.feeds && p.isSubshell() && p.status.failed()
-	return !p.mergesErrors && !p.directs && (p.status.Stumbled() || p.status.ExcusedStep || isFalse)
+	return !p.mergesErrors && !p.directs && (p.status.Stumbled() || p.status.ExcusedStep) || p.isFalse() && p.status.Code != 1
+}
+
+// isFalse reports a subshell that has failed, or whose last test was false.
+func (p *program) isFalse() bool {
+	return (p.feeds || p.atClose.State != Running) && p.isSubshell() && p.status.failed() && !p.mergesErrors && !p.directs
 }
 
 func (h *history) wasExcused(p *program, save Save) bool {
-	return p.stumbled() && !h.isShellsOwn(p) && (p.mayHaveUnwound(save) || p.feeds && !p.movedOn)
+	isLeftToHabits := p == h.opener() && p.atClose.State == Running && !save.shrank() // Only those keep brokeOff from holding it.
+	return p.stumbled() && !isLeftToHabits && !h.isShellsOwn(p) && (p.mayHaveUnwound(save) || p.feeds && !p.movedOn)
 }
 
 // Marks gathers the reasons for one draft, and hands them on once that is a save.

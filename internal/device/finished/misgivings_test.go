@@ -35,14 +35,14 @@ func TestWhatMarksASave(t *testing.T) {
 		"size 1, p feeds, a writes, p drops missed, a ends 0":                       producerMissed,
 		"size 1, p runs make, p feeds, a writes, p drops 2, a ends 0":               stepFailed,
 		"size 1, p runs make, p merges, p feeds, a writes, p drops 2, a ends 0":     "",
-		"p runs make, p feeds, a writes, p drops 2, a ends 0":                       "",
+		"p runs make, p feeds, a writes, p drops 2, a ends 0":                       stepFailed,
 		"size 1, p runs grep, p feeds, a writes, p drops 1, a ends 0":               "",
 		"size 1, p runs bash, p forked, p feeds, a writes, p drops 1, a ends 0":     stepFailed,
 		"size 1, a runs flake8, a writes, a ends 1":                                 "",
 		"size 1, p feeds, p drops 2, ab writes, ab ends 0, a closes, a drops 0":     stepFailed,
 		"size 1, ab writes, ab ends 1, ac writes, ac ends 0, a ends 0":              stepFailed,
 		"size 1, ab writes, ab closes, ab drops 1, ac writes, ac ends 0, a ends 0":  stepFailed,
-		"ab writes, ab ends 1, ac writes, ac ends 0, a ends 0":                      "",
+		"ab writes, ab ends 1, ac writes, ac ends 0, a ends 0":                      stepFailed,
 		"size 1, a writes, ab runs test, ab ends 1, ac writes, ac ends 0, a ends 0": "",
 	} {
 		leavesWith(t, want, story)

@@ -77,9 +77,10 @@ type Status struct {
 
 	LostProducer bool // A shell gave it a pipe whose producer had gone before that could be seen.
 
-	Catches Signals       // The Requests that it has handlers for.
-	Busy    bool          // It is not waiting for anything but a disk.
-	CPU     time.Duration // What it has used so far.
+	Catches  Signals       // The Requests that it has handlers for.
+	AtPrompt bool          // It ignores Ctrl-Z, as a shell does that outlives Ctrl-C.
+	Busy     bool          // It is not waiting for anything but a disk.
+	CPU      time.Duration // What it has used so far.
 }
 
 // KilledBy is the status of a program that died by a signal.

@@ -39,6 +39,9 @@ func (a *Aftermath) Store(inode uint64, store func(Suspicion) Row) {
 				s.Programs = append(s.Programs, Suspect{ID: p.id, Catches: p.catches | p.atClose.Catches, CarriedOn: p.carriedOn})
 			}
 		}
+		if s.Programs == nil { // It awaits only its script, which no later run is in time for.
+			s.Programs = []Suspect{{ID: Presumed}}
+		}
 		f.row = store(s)
 	}
 }

@@ -88,6 +88,8 @@ const (
 	lead = 10 * time.Second
 	// manyErrors is the number of programs past which only recent errors are kept.
 	manyErrors = 4096
+	// manyWrites tell a loop from one command, and reaction is the least time in which a person stops one.
+	manyWrites, reaction = 64, 100 * time.Millisecond
 )
 
 // Note adds an error, which may be that of a read. They may come out of order.
@@ -116,6 +118,7 @@ type Use struct {
 	watch   func(ID) Watch
 	watches map[ID]Watch
 	unseen  Watch // That of Presumed.
+	script  Watch // That of the job, or nil.
 	opened  time.Time
 	inode   uint64
 	// saidBefore is one more than what the opener had written when it emptied the file, if it did.
@@ -248,6 +251,7 @@ func (u *Use) Closed(id ID, status Status, errors Errors, now time.Time) {
 		u.findOrAdd(id).failed = true
 	}
 	u.hadChild = u.hadChild || id != u.opener().id
+	u.loopedAlone = status.AtPrompt && u.opener().command.IsShell() && !u.hadChild && u.writes >= manyWrites && now.Sub(u.opened) >= reaction
 	if u.closed(id, status, now); u.needs(id) {
 		if u.keep(id, u.watch(id)); id == u.opener().id {
 			u.hearGrumble(u.watches[id])
@@ -282,6 +286,10 @@ func (u *Use) Closed(id ID, status Status, errors Errors, now time.Time) {
 		p.endedInput = p.endedInput || p.feeds && (p.status.hasEnded() || p.status.ClosedOutput) || isParent && !p.directs && u.IsAuthor(id)
 		last := errors[p.id]
 		p.failed, p.misread = p.failed || isSince(last.failed, since), p.misread || isSince(last.misread, since)
+	}
+	if p := u.opener(); id == p.id && u.script == nil && u.written && p.parent != 0 && (p.isSubshell() || u.presumes || len(u.programs) > 1) {
+		u.script = u.watch(p.parent)
+		u.job = u.script.Status()
 	}
 	u.traceHeldFeeders()
 	u.forget(u.fedToTheEnd)
@@ -351,7 +359,10 @@ func (u *Use) End() {
 	}
 	clear(u.watches)
 	u.unseen.Close()
-	u.unseen = Steady{}
+	if u.script != nil {
+		u.script.Close()
+	}
+	u.unseen, u.script = Steady{}, nil
 }
 
 func (u *Use) isDirected(id ID) bool {
@@ -367,7 +378,7 @@ func (u *Use) watchWriter(id ID) {
 	for feeder, watch := range watch.Feeders() {
 		if feeder == Presumed {
 			earlier := u.unseen.Status()
-			u.stumbled = u.stumbled || u.presumes && (earlier.Stumbled() || earlier.ExcusedStep)
+			u.stumbled, u.saidNo = u.stumbled || earlier.Stumbled() && earlier.wasProducer() || earlier.ExcusedStep, u.saidNo || earlier.Stumbled()
 			u.missed = u.missed || u.inScript && (earlier.Missed || earlier.MissedSteps)
 			u.unseen.Close()
 			u.unseen, u.presumes, u.inScript = watch, true, id != u.opener().id
@@ -375,7 +386,7 @@ func (u *Use) watchWriter(id ID) {
 		}
 		// A script's output has many pipelines, and one that ended as "ls absent | wc -l" does is no fault of the whole.
 		if id != u.opener().id && u.find(feeder) == nil && watch.Status().failed() {
-			u.stumbled = u.stumbled || watch.Status().Stumbled() || watch.Status().Forked // It was last seen before it became its command.
+			u.noteGone(watch.Status())
 			watch.Close()
 			continue
 		}
@@ -388,6 +399,11 @@ func (u *Use) watchWriter(id ID) {
 	if opener := u.opener(); isFed && opener.firstWrite == 0 && !opener.command.IsShell() { // A shell's pipe to a child is its log.
 		opener.feeds = true
 	}
+}
+
+// noteGone takes a feeder that has failed. It may have been seen last before it became its command.
+func (u *Use) noteGone(feeder Status) {
+	u.stumbled, u.saidNo = u.stumbled || feeder.Stumbled() || feeder.Forked && feeder.Code != 1, u.saidNo || feeder.Forked
 }
 
 // lookForFedChild runs as a program closes a descriptor before any write, which a new child does once it has made the file its output.
@@ -413,6 +429,9 @@ func (u *Use) keep(id ID, watch Watch) {
 func (u *Use) hearNews() {
 	if u.presumes {
 		u.presumed = u.unseen.Status()
+	}
+	if u.script != nil {
+		u.job = u.script.Status()
 	}
 	for id, watch := range u.watches {
 		if u.needs(id) {

@@ -183,6 +183,8 @@ func (w *world) act(name, verb, object string) {
 		status.Forked = true
 	case "busy":
 		status.Busy = true
+	case "stirs":
+		status.CPU += 10 * time.Millisecond
 	case "computes":
 		status.CPU += time.Second
 	case "fails", "misreads":

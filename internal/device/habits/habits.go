@@ -10,6 +10,8 @@ type Habit uint64
 const (
 	// IsShell has the exit code of its last command, which says nothing of a redirection that it has closed.
 	IsShell Habit = 1 << iota
+	// ForksFirst is a shell that leaves a lone command's redirection to its child.
+	ForksFirst
 	// Interprets is told from its other runs only by its arguments.
 	Interprets
 	// HidesName gives its first thread a name that is not the program's.
@@ -60,7 +62,7 @@ const (
 
 	// AnswersInWords has its answer's code for not having run at all too, and then writes nothing.
 	AnswersInWords
-	// OnlyAsks is run by scripts for its exit code.
+	// OnlyAsks is run by scripts for its exit code, or has no output and fails if there is nothing to do.
 	OnlyAsks
 	// Compiles writes its list of dependencies even if it fails.
 	Compiles
@@ -92,6 +94,7 @@ const (
 // table lists the programs that have each habit.
 var table = map[Habit]string{
 	IsShell:    "sh ash bash dash fish ksh ksh93 mksh tcsh zsh",
+	ForksFirst: "bash zsh",
 	Interprets: "python pypy node nodejs perl ruby php",
 	HidesName:  "MainThread",
 	Wraps:      "timeout xargs find time flock sudo doas",
@@ -119,7 +122,7 @@ var table = map[Habit]string{
 	Soaks:           "sponge",
 
 	AnswersInWords:   "go cargo make gmake ninja meson mvn gradle gradlew git",
-	OnlyAsks:         "test [ false which tty mountpoint getent pidof",
+	OnlyAsks:         "test [ false which tty mountpoint getent pidof rm rmdir mkdir kill pkill killall",
 	Compiles:         "cc1 cc1plus clang clang++ rustc",
 	StopsReading:     "head",
 	KeepsStumps:      "rsync",

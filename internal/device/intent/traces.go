@@ -142,6 +142,7 @@ func (w *Draft) isUnfinished() bool {
 // judgeReaders runs at a draft's verdict, which holds for what programs have made of it meanwhile.
 func (j *Judge) judgeReaders(n Inode) {
 	w := n.Draft()
+	j.judgePlaceholder(n)
 	if j.recallTrace(w); w.trace == nil {
 		return
 	}

@@ -1,6 +1,11 @@
 package process
 
-import "vouch/internal/device/vfs"
+import (
+	"time"
+
+	"vouch/internal/device/finished"
+	"vouch/internal/device/vfs"
+)
 
 // A pipeline's last program may open its file when its producer has gone, and nothing then says who wrote the pipe.
 // But a producer that has called the mount still has a watch. Closing a file that it inherited is such a call.
@@ -23,8 +28,23 @@ func (w *watch) noteOutput(stat threadStat) {
 // noteRedirection runs as a program closes a file. A shell's fork does so as it takes a pipe for its output, before it starts its command.
 func (w *watch) noteRedirection(stat threadStat) {
 	if stat.forked && w.command.IsShell() && w.output.pipe == "" {
-		w.noteOutput(stat)
+		if w.noteOutput(stat); w.output.pipe != "" {
+			w.awaitCommand(stepLook)
+		}
 	}
+}
+
+// awaitCommand learns a fork's name, which tells its failure from an answer. It may make no other call.
+func (w *watch) awaitCommand(pause time.Duration) {
+	w.references++
+	time.AfterFunc(pause, func() {
+		w.table.mu.Lock()
+		defer w.table.mu.Unlock()
+		if status := w.status(); status.Forked && status.State == finished.Running && pause < lastLook {
+			w.awaitCommand(2 * pause)
+		}
+		w.release()
+	})
 }
 
 // recallProducer runs if no child of a shell writes a pipe any longer. What is recalled may have had a producer too, so one is lost either way.

@@ -38,7 +38,7 @@ type threadStat struct {
 
 func (s threadStat) running() finished.Status {
 	return finished.Status{
-		Parent: finished.ID(s.parent), Forked: s.forked,
+		Parent: finished.ID(s.parent), Forked: s.forked, AtPrompt: s.hasTerminal && s.ignores&setOf(unix.SIGTSTP) != 0,
 		Catches: s.catches & finished.Requests, Busy: s.state == 'R' || s.state == 'D', CPU: s.cpu,
 	}
 }

@@ -150,7 +150,7 @@ func (p presumed) Status() finished.Status {
 		}
 		worst.ExcusedStep, worst.Missed = worst.ExcusedStep || status.ExcusedStep, worst.Missed || status.Missed && t.forgets && !t.exits.works
 	}
-	worst.MissedSteps = missedSteps
+	worst.MissedSteps, worst.LostProducer = missedSteps, p.isSure
 	return worst
 }
 

@@ -1,0 +1,33 @@
+package apps
+
+import (
+	"fmt"
+	"testing"
+
+	"vouch/internal/device/process"
+	"vouch/internal/testbed"
+
+	"github.com/stretchr/testify/assert"
+)
+
+func TestAScriptThatFailsInTheMiddleOfItsOutputLeavesNoUnmarkedFile(t *testing.T) {
+	const dump = `sh -c "echo row; sleep 0.2; exit 3"`
+	forms := []string{
+		`{ echo header; ` + dump + ` | sort; echo footer; }`,
+		`for table in a b; do ` + dump + ` | sort; done`,
+		`( echo header; ` + dump + ` | sort; echo footer )`,
+		`( echo header; cd absent; echo footer )`,
+		`( echo header; ` + dump + ` >/dev/null || exit 1; echo footer )`,
+	}
+	if testbed.AsUser() || !process.KeepsStatus() {
+		t.Skip("a shell's own end may be missed")
+	}
+	bed, a, b := pair(t)
+	for i, form := range forms {
+		sh(t, a, fmt.Sprintf(`bash -c 'set -eo pipefail; %s >%d; echo done' || true`, form, i))
+	}
+	bed.Sync()
+	for name := range contents(t, b) {
+		assert.NotEmpty(t, markOn(b, name), name)
+	}
+}
