@@ -568,6 +568,7 @@ type Stored struct {
 	WasShared     bool                   `protobuf:"varint,90,opt,name=was_shared,json=wasShared,proto3" json:"was_shared,omitempty"`            // Everyone had it until it was moved to an ignored place.
 	Check         Check                  `protobuf:"varint,23,opt,name=check,proto3,enum=vouch.entry.Check" json:"check,omitempty"`
 	MadeFromHeld  bool                   `protobuf:"varint,180,opt,name=made_from_held,json=madeFromHeld,proto3" json:"made_from_held,omitempty"` // Only its being ignored keeps it from being held.
+	Misread       bool                   `protobuf:"varint,181,opt,name=misread,proto3" json:"misread,omitempty"`                                 // This device has failed a program's read of it.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -752,6 +753,13 @@ func (x *Stored) GetCheck() Check {
 func (x *Stored) GetMadeFromHeld() bool {
 	if x != nil {
 		return x.MadeFromHeld
+	}
+	return false
+}
+
+func (x *Stored) GetMisread() bool {
+	if x != nil {
+		return x.Misread
 	}
 	return false
 }
@@ -1532,7 +1540,7 @@ const file_entry_proto_rawDesc = "" +
 	"unsyncedIn\x88\x01\x01\x12,\n" +
 	"\x12by_version_control\x18P \x01(\bR\x10byVersionControl\x121\n" +
 	"\rsettled_doubt\x183 \x01(\v2\f.vouch.DoubtR\fsettledDoubtB\x0e\n" +
-	"\f_unsynced_inJ\x04\b\x14\x10\x15\"\xb5\x05\n" +
+	"\f_unsynced_inJ\x04\b\x14\x10\x15\"\xd0\x05\n" +
 	"\x06Stored\x121\n" +
 	"\n" +
 	"attributes\x18\x01 \x01(\v2\x11.vouch.AttributesR\n" +
@@ -1559,7 +1567,8 @@ const file_entry_proto_rawDesc = "" +
 	"\n" +
 	"was_shared\x18Z \x01(\bR\twasShared\x12(\n" +
 	"\x05check\x18\x17 \x01(\x0e2\x12.vouch.entry.CheckR\x05check\x12%\n" +
-	"\x0emade_from_held\x18\xb4\x01 \x01(\bR\fmadeFromHeld\"D\n" +
+	"\x0emade_from_held\x18\xb4\x01 \x01(\bR\fmadeFromHeld\x12\x19\n" +
+	"\amisread\x18\xb5\x01 \x01(\bR\amisread\"D\n" +
 	"\x06Agreed\x12\x16\n" +
 	"\x06parent\x18\x01 \x01(\fR\x06parent\x12\"\n" +
 	"\x05place\x18\x02 \x01(\v2\f.vouch.PlaceR\x05place\"\x82\x01\n" +

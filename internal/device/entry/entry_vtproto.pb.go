@@ -133,6 +133,7 @@ func (m *Stored) CloneVT() *Stored {
 	r.WasShared = m.WasShared
 	r.Check = m.Check
 	r.MadeFromHeld = m.MadeFromHeld
+	r.Misread = m.Misread
 	if rhs := m.Attributes; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *model.Attributes }); ok {
 			r.Attributes = vtpb.CloneVT()
@@ -698,6 +699,9 @@ func (this *Stored) EqualVT(that *Stored) bool {
 		return false
 	}
 	if this.MadeFromHeld != that.MadeFromHeld {
+		return false
+	}
+	if this.Misread != that.Misread {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1477,6 +1481,18 @@ func (m *Stored) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Misread {
+		i--
+		if m.Misread {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0xb
+		i--
+		dAtA[i] = 0xa8
 	}
 	if m.MadeFromHeld {
 		i--
@@ -2868,6 +2884,9 @@ func (m *Stored) SizeVT() (n int) {
 		n += 3
 	}
 	if m.MadeFromHeld {
+		n += 3
+	}
+	if m.Misread {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -4575,6 +4594,26 @@ func (m *Stored) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.MadeFromHeld = bool(v != 0)
+		case 181:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Misread", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Misread = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

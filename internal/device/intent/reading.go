@@ -93,6 +93,7 @@ func (j *Judge) Read(h *Handle, offset, end int64, intoCache bool) {
 	if r := j.rereadings[h]; r != nil && !n.Draft().hidesLastSave() {
 		r.Reach(version, end, intoCache)
 	} else if n.Draft() == nil && h.misreading.Mend(version.Content, offset, end) {
+		j.noteMisread(n, false)
 		for _, e := range j.entriesOf(n) {
 			j.noteRead(j.Program(h.Opener), n, e.Place, j.TargetOf(e))
 		}
@@ -102,6 +103,7 @@ func (j *Judge) Read(h *Handle, offset, end int64, intoCache bool) {
 // FailRead takes back the reading that an open counted as. What the program saves next may be all that it could make
 // without the file, so even this device's own content then counts as a colleague's.
 func (j *Judge) FailRead(h *Handle, offset, end int64) {
+	j.noteMisread(h.Inode, true)
 	h.readTo = min(h.readTo, 1) // It is a glance at most.
 	if r := j.rereadings[h]; r != nil {
 		r.NoteFailure()
@@ -120,6 +122,17 @@ func (j *Judge) FailRead(h *Handle, offset, end int64) {
 	}
 	if isTakenBack {
 		h.misreading.Fail(entry.VersionOf(j.savedOf(h.Inode)).Content, offset, min(end, j.savedSize(h.Inode)))
+	}
+}
+
+// ofMisread is the reason to mark what may be all that a job could make without the file.
+const ofMisread = "it is shorter than before, and what it replaced could not be read on its device"
+
+func (j *Judge) noteMisread(n Inode, isMisread bool) {
+	for _, e := range j.entriesOf(n) {
+		if e.Saved != nil && e.Saved.Misread != isMisread {
+			j.core.Annotate(e.Key, func(saved *entry.Stored) { saved.Misread = isMisread })
+		}
 	}
 }
 

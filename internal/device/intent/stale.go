@@ -139,6 +139,13 @@ func (j *Judge) ParentInCopy(program *seen.Program, e tree.File) []byte {
 
 // Save has a program, if any, know the content that save gives an entry.
 func (j *Judge) Save(program *seen.Program, e tree.File, save func()) {
+	if old := e.Saved; old.GetMisread() && (program == nil || program.Known(j.TargetOf(e)).Source != seen.ByReading) {
+		defer func() {
+			if e.Unsent != nil && e.Saved.Content.GetSize() < old.Content.GetSize() {
+				j.cfg.Aftermath.Core.Mark(e.Key, ofMisread)
+			}
+		}()
+	}
 	if program == nil || e.Kind != wire.Kind_FILE {
 		save()
 		return
