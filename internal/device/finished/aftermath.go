@@ -85,11 +85,11 @@ func (h *history) mayYetFail(p *program, save Save) bool {
 	return matters && (p.status.State == Running || p.status.Provisional) && !p.command.IsShell()
 }
 
-// MovedOn is as for a Use. mayTell is that of the next file.
-func (a *Aftermath) MovedOn(id ID, mayTell bool) {
+// MovedOn is as for a Use. next are the signs of the next file.
+func (a *Aftermath) MovedOn(id ID, next Signs) {
 	a.drop(func(f *followed) bool {
 		switch p := f.find(id); {
-		case mayTell && !f.MayTell:
+		case next.MayTellOf(f.Signs):
 			return false
 		case p == nil && id == f.opener().parent, p == f.opener() && p.command.IsShell():
 			f.isJobLeft = true

@@ -50,7 +50,7 @@ func TestAScriptIsFollowedUntilItGoesOn(t *testing.T) {
 			w.use.End()
 			switch meanwhile {
 			case "logs", "writes":
-				aftermath.MovedOn(idOf(script), meanwhile == "logs")
+				aftermath.MovedOn(idOf(script), SignsOf(meanwhile, false))
 			case "runs on":
 				w.now = w.now.Add(3 * time.Second)
 			}

@@ -112,8 +112,7 @@ func isSince(at, since time.Time) bool { return !at.IsZero() && !at.Before(since
 // Use follows one open file. It watches each program for as long as news of it could matter.
 type Use struct {
 	history
-	// MayTell says that its program may have opened it to tell of a failure. That is going on only from another such file, as in a batch of them.
-	MayTell bool
+	Signs Signs
 
 	watch   func(ID) Watch
 	watches map[ID]Watch

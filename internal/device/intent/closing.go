@@ -5,9 +5,7 @@ import (
 	"maps"
 	"os"
 	"slices"
-	"strings"
 	"time"
-	"unicode"
 
 	"vouch/internal/device/entry"
 	"vouch/internal/device/finished"
@@ -43,9 +41,9 @@ func (j *Judge) Open(h *Handle) {
 		h.Use = &Use{Use: finished.Open(n.Number(), finished.ID(h.Opener), watch, j.cfg.Stopwatch()), opened: j.tick()}
 		h.Use.program, h.Use.byIgnoredName = j.Program(h.Opener), j.opensByIgnoredName(h)
 		j.copiers.MovedOn(finished.ID(h.Opener))
-		h.Use.MayTell = mayTell(string(j.entryOf(n).GetPlace().GetName()), h.Flags)
-		j.cfg.Aftermath.MovedOn(finished.ID(h.Opener), h.Use.MayTell)
-		j.cfg.Aftermath.MovedOn(finished.ID(h.Use.program.Parent()), h.Use.MayTell)
+		h.Use.Signs = finished.SignsOf(string(j.entryOf(n).GetPlace().GetName()), h.Flags&os.O_APPEND != 0)
+		j.cfg.Aftermath.MovedOn(finished.ID(h.Opener), h.Use.Signs)
+		j.cfg.Aftermath.MovedOn(finished.ID(h.Use.program.Parent()), h.Use.Signs)
 		if h.Flags&os.O_TRUNC != 0 && j.savedSize(n) > 0 {
 			h.Use.NoteEmptied()
 		}
@@ -55,25 +53,14 @@ func (j *Judge) Open(h *Handle) {
 	j.noteHeldInputs(h)
 }
 
-var failureWords = strings.Fields("log logs err stderr error errors crash traceback failed failure failures")
-
-// mayTell is as in finished.Use.
-func mayTell(name string, flags int) bool {
-	for word := range strings.FieldsFuncSeq(strings.ToLower(name), func(c rune) bool { return !unicode.IsLetter(c) }) {
-		if slices.Contains(failureWords, word) {
-			return true
-		}
-	}
-	return flags&os.O_APPEND != 0
-}
-
 // MoverTo runs before a process opens a file to write. It returns that, or zero unless it has so gone on from all its files.
 func (j *Judge) MoverTo(p Process, name string, flags int) Process {
-	if !mayTell(name, flags) {
+	next := finished.SignsOf(name, flags&os.O_APPEND != 0)
+	if next == 0 {
 		return p
 	}
 	for h := range j.core.Awaited() {
-		if h.Use.MayTell {
+		if !next.MayTellOf(h.Use.Signs) {
 			h.Use.MovedOn(finished.ID(p))
 			h.Use.MovedOn(finished.ID(j.Program(p).Parent()))
 		}
