@@ -20,12 +20,14 @@ const (
 	likenessSpan = 64 << 10
 	leastWords   = 4
 	sampledPairs = 128
+	lastPairs    = 16
 )
 
 // Likeness outlasts changes of case, punctuation, the order of lines and some words. It is zero for what is not text.
 type Likeness struct {
 	Words int64    // An estimate, for all of it.
 	Pairs []uint32 // The least hashes of neighbouring words, in order.
+	End   uint32   `json:",omitempty"` // A sum of the last of them, which tells where it was cut.
 }
 
 // LikenessOf is zero for what cannot be read.
@@ -41,12 +43,15 @@ func LikenessOf(r io.ReaderAt, size int64) Likeness {
 			pairs, last = append(pairs, uint32(xxh3.HashSeed(word, last)>>32)), xxh3.Hash(word)
 		}
 	}
-	words := int64(len(pairs))
+	words, end := int64(len(pairs)), uint32(1)
+	for _, pair := range pairs[max(0, len(pairs)-lastPairs):] {
+		end = 31*end + pair
+	}
 	slices.Sort(pairs)
 	if pairs = slices.Compact(pairs); len(pairs) < leastWords {
 		return Likeness{}
 	}
-	return Likeness{words * size / int64(len(text)), slices.Clone(pairs[:min(len(pairs), sampledPairs)])}
+	return Likeness{words * size / int64(len(text)), slices.Clone(pairs[:min(len(pairs), sampledPairs)]), end}
 }
 
 // MayComeOf reports whether the two share a third of their pairs, and l has hardly more words.

@@ -18,6 +18,7 @@ import (
 const (
 	MadeAgain = "it has the same bytes as a file that was held"
 	MayBeCopy = "it may be a copy of a file that was held, and the two could not be compared"
+	EndsAlike = "it came from version control, and ends where an unfinished file that was held did"
 	Shorter   = "it is shorter than before, and may be made from the unfinished file that it replaced"
 )
 
@@ -136,10 +137,12 @@ func (t *Trace) Weigh(s *Save) Finding {
 	}
 	switch {
 	case found != Finding{}:
-	case t.NeedsText(s) && s.Text.MayComeOf(t.Text):
+	case t.mayBeLike(s) && s.Text.MayComeOf(t.Text):
 		if found.IsCopy = s.By.Unstashes && t.isRecent(s); !found.IsCopy { // A stash merges and converts what it brings back.
 			found.Misgiving = Resembles
 		}
+	case t.mayBeConverted(s) && s.Text.End == t.Text.End && (t.isRecent(s) || s.Text.MayComeOf(t.Text) && t.Text.MayComeOf(s.Text)):
+		found.Misgiving = EndsAlike
 	case t.mayBeUnstashed(s) && t.isAt(s) && !t.IsHarmless:
 		found.Misgiving = Shorter
 	case t.File == s.File && !t.IsSucceeded && (t.Before == s.Before || s.SizeBefore == 0) && s.Size < t.SizeBefore && !t.isRerun(s):
@@ -194,8 +197,16 @@ func (t *Trace) mayBeUnstashed(s *Save) bool {
 	return t.MayReturnTo(s) && s.By.Unstashes && t.Size < t.SizeBefore && s.Size < s.SizeBefore && s.Size < (t.Size+max(t.SizeBefore, s.SizeBefore))/2
 }
 
-// NeedsText reports whether Weigh looks at a save's. It does not at one that lengthens its file, or is from a second run of the same program.
-func (t *Trace) NeedsText(s *Save) bool {
+// mayBeConverted reports version control that gives its file another size than the last good one's.
+func (t *Trace) mayBeConverted(s *Save) bool {
+	return t.Text.End != 0 && t.MayReturnTo(s) && t.isAt(s) && s.Size != t.SizeBefore
+}
+
+// NeedsText reports whether Weigh looks at a save's.
+func (t *Trace) NeedsText(s *Save) bool { return t.mayBeLike(s) || t.mayBeConverted(s) }
+
+// mayBeLike leaves out a save that lengthens its file, or is from a second run of the same program.
+func (t *Trace) mayBeLike(s *Save) bool {
 	if t.Text.Words == 0 || s.Size > 3*t.Size || t.Size > 3*s.Size || t.isRerun(s) {
 		return false
 	} else if s.By.IsVersionControl {
