@@ -56,6 +56,7 @@ func sources(queue []*entry.Queued, stored func(id uint64) *wire.Content) map[ui
 	}
 	// A move is queued as a save, and then a deletion of a file with the same bytes.
 	holds, savedTo := map[uint64]*wire.Content{}, map[entry.ContentKey]uint64{}
+	var previous *entry.Queued
 	for _, q := range queue {
 		if q.Op.Content != nil {
 			if holds[q.Entry] = q.Op.Content; q.Op.Content.Size > 0 {
@@ -66,8 +67,11 @@ func sources(queue []*entry.Queued, stored func(id uint64) *wire.Content) map[ui
 			if target, saved := savedTo[bytes]; saved {
 				takeAlong(target, q.Entry)
 				delete(savedTo, bytes)
+			} else if had := cmp.Or(holds[q.Entry], stored(q.Entry)); had != nil && previous.GetOp().GetContent() != nil && entry.SameContent(had, previous.Op.Content) {
+				takeAlong(previous.Entry, q.Entry) // Links and empty files are often equal by chance, so the two ops must be neighbours.
 			}
 		}
+		previous = q
 	}
 	// In a chain of moves or a swap, a source may be deleted first, or be saved with bytes that another file has lost.
 	for target, content := range end.holds {

@@ -9,8 +9,6 @@ import (
 
 // What is made from a held file must not take a good revision from others, by replacing it or by standing in for it.
 
-const undoneArchiving = "a deletion was undone, because what its program made in the file's stead is held or never came, and others would have had neither. Delete it again if you mean to"
-
 // strandsSave reports a held file whose last save others still need under its old name, if a new one takes that for a mere beginning.
 func (e *file) strandsSave() bool { return e.Agreed != nil && e.Draft.GetHeld() != "" }
 

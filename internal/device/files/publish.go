@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 
+	"vouch/internal/device/consumed"
 	"vouch/internal/device/entry"
 	"vouch/internal/device/intent"
 	"vouch/internal/device/plan"
@@ -170,7 +171,7 @@ func (c *Core) enqueue(e *file, verb wire.Op_Verb) {
 			c.notify(c.path(e), undoneDeletion)
 		} else if e.StillNeeded {
 			request.Parent = noRevision
-			c.notify(c.pathAt(e.folder, request.Place), undoneArchiving)
+			c.notify(c.pathAt(e.folder, request.Place), consumed.Undone)
 		} else if c.wasCutInMidSave(e) {
 			request.Parent = noRevision // As if the cut had taken the whole save, and not only its new file.
 		}

@@ -9,6 +9,7 @@ import (
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 
 	"vouch/internal/clock"
+	"vouch/internal/device/habits"
 	"vouch/internal/device/timings"
 )
 
@@ -70,6 +71,7 @@ func (s Copiers[K]) Judge(id ID, file K) Outcome {
 		return Finished
 	}
 	switch status := c.Status(); {
+	case habits.ChecksOut(status.Command.Verb) && (c.owes == nil || *c.owes != file): // It has gone on, and may have committed that.
 	case status.WasCutShort():
 		if c.owes != nil && *c.owes == file {
 			c.owes = nil

@@ -46,6 +46,11 @@ const UnknownVerb = "?"
 // Unstashes reports one that may bring back what an earlier run took away.
 func Unstashes(verb string) bool { return verb == "stash" || verb == UnknownVerb }
 
+// ChecksOut reports one of git's that deletes each working file just before it writes that anew.
+func ChecksOut(verb string) bool {
+	return isAmong(verb, "checkout switch restore reset merge rebase cherry-pick revert stash am apply checkout-index read-tree bisect")
+}
+
 // Cleans reports a command line of version control that deletes what no repository holds.
 func Cleans(words []string) bool {
 	return slices.Contains(words, "clean") || slices.Contains(words, "cleanup")

@@ -30,7 +30,6 @@ type Use struct {
 	idleReader    *seen.Program // One that had read a held file, and idled since.
 	program       *seen.Program // Its opener.
 	byIgnoredName bool
-	consumed      []tree.Key // What its opener has read, and deleted since the release.
 }
 
 // Open runs once a handle is among its inode's.

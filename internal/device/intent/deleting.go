@@ -59,27 +59,29 @@ func (j *Judge) isDerivedBy(p Process, n Inode) bool {
 	})
 }
 
-// noteConsumed ties the deletion of a program's input to the outputs that it has closed, and that await its fate. A file of its own making is no input.
+// noteConsumed ties the deletion of a program's input to its outputs that have yet to be judged. A file of its own making is no input.
 func (j *Judge) noteConsumed(p Process, e tree.File, n Inode) {
 	if e.Agreed == nil || e.Kind != wire.Kind_FILE {
 		return
 	}
-	for h := range j.core.Awaited() {
-		if h.Opener != p || h.Inode == n {
+	for output := range j.core.Drafts() {
+		isOwn := func(h *Handle) bool {
+			isAwaited := anyOf(j.core.Awaited(), func(other *Handle) bool { return other == h })
+			return h.Use != nil && (isAwaited || j.mayProveUnfinished(output) && h.Use.FollowsItsInput(j.describeSave(h)))
+		}
+		if w := output.Draft(); output == n || w.Opener != p && !slices.Contains(w.writers, p) || !anyOf(output.Handles(), isOwn) || !j.mayLeave(output) {
 			continue
 		}
 		if program, t := j.Program(p), j.TargetOf(e); j.birthOf(e).author != program && program.KnowsFirstHand(t) && !program.HasOnlySaved(t) {
-			h.Use.consumed = append(h.Use.consumed, e.Key)
+			j.consumed.Add(output.Draft().Id, e)
 		}
 	}
 }
 
-// keepConsumed runs once a handle has been judged.
+// keepConsumed runs as soon as a handle has been judged, since the deletions may not have left yet.
 func (j *Judge) keepConsumed(h *Handle) {
-	if h.Use != nil && h.Inode.Draft().Ended.Outcome != finished.Finished && j.isShared(h.Inode) {
-		for _, k := range h.Use.consumed {
-			j.core.UndoDeletion(k)
-		}
+	if w := h.Inode.Draft(); w.isUnfinished() {
+		j.consumed.Judge(w.Id, false, j.core.UndoDeletion)
 	}
 }
 
@@ -93,5 +95,5 @@ func (j *Judge) MayBeOwnStump(h *Handle, e tree.File) bool {
 // DropStump keeps what such a handle wrote out of history. It may be a mere lock, which stands in for nothing.
 func (h *Handle) DropStump() {
 	w := h.Inode.Draft()
-	w.Ended, h.Use.consumed = w.Ended.Worse(held.Deleted), nil
+	w.Ended = w.Ended.Worse(held.Deleted)
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"slices"
+	"strings"
 
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 
@@ -98,12 +99,17 @@ func (j *Judge) ClearsItsWay(p Process, e tree.File) bool {
 	}
 	watch := j.cfg.Processes.Watch(p)
 	command := watch.Status().Command
-	if isCopier := habits.ClearsItsWay.Of(command.Name) && !j.Program(p).KnowsFirstHand(j.TargetOf(e)); !isCopier && !j.mayUnstashOver(j.Program(p), command, e) {
+	if isCopier := habits.ClearsItsWay.Of(command.Name) && !j.Program(p).KnowsFirstHand(j.TargetOf(e)); !isCopier && !j.checksOut(command, e) && !j.mayUnstashOver(j.Program(p), command, e) {
 		watch.Close()
 		return false
 	}
 	j.copiers.Deleted(finished.ID(p), watch, e.Key)
 	return true
+}
+
+// checksOut leaves out the repository's own files, which git deletes as it gives up.
+func (j *Judge) checksOut(command finished.Command, e tree.File) bool {
+	return habits.ChecksOut(command.Verb) && !strings.Contains(j.core.PathWithin(e.Folder, e.Place), ".git/")
 }
 
 // Copiers are those that have.

@@ -13,6 +13,7 @@ import (
 
 	"vouch/internal/clock"
 	"vouch/internal/device/aftermath"
+	"vouch/internal/device/consumed"
 	"vouch/internal/device/entry"
 	"vouch/internal/device/finished"
 	"vouch/internal/device/index"
@@ -65,7 +66,7 @@ type OpenFiles interface {
 }
 
 // Tables are a Judge's in the index.
-type Tables struct{ Views, HasRun, Arrived, Evidence tree.Table }
+type Tables struct{ Views, HasRun, Arrived, Evidence, Consumed tree.Table }
 
 // Config is what a Judge is made of.
 type Config struct {
@@ -74,6 +75,7 @@ type Config struct {
 	Aftermath *aftermath.Watch
 	Index     *index.Index
 	Tables    Tables
+	Remote    consumed.Remote
 	Homes     seenfile.Homes
 	Processes vfs.Processes
 	Self      Process // The client's own, or zero.
@@ -96,13 +98,15 @@ type Judge struct {
 	taint
 	office
 	jobs
-	misled finished.Errors
+	misled   finished.Errors
+	consumed consumed.Inputs
 }
 
 // New returns a Judge, of which nothing may be asked about programs before Load.
 func New(cfg Config) *Judge {
 	j := &Judge{cfg: cfg, core: cfg.Core, rules: cfg.Rules, privacy: newPrivacy(), office: newOffice(), jobs: newJobs(), misled: finished.Errors{}}
 	j.taint = j.newTaint()
+	j.consumed = consumed.Inputs{Host: cfg.Core, Index: cfg.Index, Table: cfg.Tables.Consumed, Remote: cfg.Remote}
 	return j
 }
 

@@ -36,6 +36,7 @@ func (j *Judge) Load(indexIsInDoubt bool) {
 	j.seenFile.Rewrite(j.liveEntries())
 	seenfile.RemoveViews(j.cfg.Homes)
 	j.ledger.Load(indexIsInDoubt)
+	j.consumed.Load()
 }
 
 // NoteEarlierRun hears that programs could reach these files before, since the machine started.

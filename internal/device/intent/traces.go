@@ -143,6 +143,7 @@ func (w *Draft) isUnfinished() bool {
 func (j *Judge) judgeReaders(n Inode) {
 	w := n.Draft()
 	j.judgePlaceholder(n)
+	j.consumed.Judge(w.Id, !w.isUnfinished(), j.core.UndoDeletion)
 	if j.recallTrace(w); w.trace == nil {
 		return
 	}

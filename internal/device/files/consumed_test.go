@@ -1,0 +1,64 @@
+package files_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestAnInputComesBackIfItsOpenOutputIsNeverFinished(t *testing.T) {
+	for name, c := range map[string]struct {
+		output    string
+		end       func(*member, *openFile)
+		comesBack bool
+	}{
+		"finished":        {"out", func(_ *member, f *openFile) { f.closeAndExit(0) }, false},
+		"a log":           {"out.log", func(_ *member, f *openFile) { f.die() }, false},
+		"failed":          {"out", func(_ *member, f *openFile) { f.closeAndExit(1) }, true},
+		"killed":          {"out", func(_ *member, f *openFile) { f.die() }, true},
+		"the client dies": {"out", func(a *member, _ *openFile) { interruptions["a crash"](a) }, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			for _, pause := range []time.Duration{0, time.Hour} {
+				for _, isOffline := range []bool{false, true} {
+					inBubble(t, func(t *testing.T, s *servers) {
+						a := s.join("a")
+						a.program().write("in", goodWords)
+						if a.wait(); isOffline {
+							a.disconnect()
+						}
+						converter := a.program()
+						converter.read("in")
+						f := converter.open(c.output, overwrite).write(halfWords)
+						converter.remove("in")
+						time.Sleep(pause)
+						c.end(a, f)
+						time.Sleep(time.Minute)
+						a.disconnect()
+						a.connect()
+						time.Sleep(time.Minute)
+						text, _ := s.join("b").tryRead("in")
+						require.Equal(t, c.comesBack, text == goodWords, "after %v, offline: %v", pause, isOffline)
+					})
+				}
+			}
+		})
+	}
+}
+
+func TestAWorkingFileComesBackIfGitIsInterruptedBeforeItWritesThat(t *testing.T) {
+	for _, code := range []int{0, 130} {
+		inBubble(t, func(t *testing.T, s *servers) {
+			a := withGoodDoc(s)
+			git := a.git("checkout")
+			git.read("doc")
+			git.remove("doc")
+			time.Sleep(time.Minute)
+			git.exitWith(code)
+			time.Sleep(time.Minute)
+			_, err := s.join("b").tryRead("doc")
+			require.Equal(t, code != 0, err == nil)
+		})
+	}
+}
