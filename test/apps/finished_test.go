@@ -120,6 +120,7 @@ var endings = map[string]ending{
 	"killed before >(…)":                {script: `w say=half size=4 signal=KILL > >(cat >$f; touch $OUTSIDE/over); ` + awaitOver, kept: "half", needs: laterStatus | tracing | processTable},
 	"killed with that as its argument":  {script: `w open=>(cat >$f; touch $OUTSIDE/over) say=half size=4 signal=KILL; ` + awaitOver, kept: "half", needs: laterStatus | tracing | processTable},
 	"killed before tee and >(…)":        {script: `w say=half size=4 signal=KILL | tee >(cat >$f; touch $OUTSIDE/over); ` + awaitOver, kept: "half", needs: laterStatus | tracing | processTable},
+	"a named pipe from another shell": {script: `mkfifo $OUTSIDE/p; (cat $OUTSIDE/p >$f; true) & w say=half size=4 sleep=1 signal=KILL >$OUTSIDE/p; wait`, kept: "half", needs: laterStatus | tracing | processTable},
 	"killed before a subshell":          {script: `w say=half size=4 signal=KILL | (tee $f; true)`, kept: "half", needs: laterStatus | tracing | processTable},
 	"killed in a substitution":          {script: `cat <(w say=half size=4 signal=KILL) >$f`, kept: "half", needs: laterStatus | tracing | processTable},
 	"Ctrl-C in a synchronous dd":        {script: `(w say=half size=4; kill -INT $(<$OUTSIDE/sync); sleep 1) | sh -c "echo \$\$ >$OUTSIDE/sync; exec dd bs=4 oflag=dsync of=$f"`, kept: "half", needs: laterStatus},

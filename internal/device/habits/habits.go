@@ -14,6 +14,8 @@ const (
 	ForksFirst
 	// Interprets is told from its other runs only by its arguments.
 	Interprets
+	// HasApplets is many programs, and runs the one that it is called as.
+	HasApplets
 	// HidesName gives its first thread a name that is not the program's.
 	HidesName
 	// Wraps stays while the command that it was given runs, and hands that its own input and output.
@@ -96,6 +98,7 @@ var table = map[Habit]string{
 	IsShell:    "sh ash bash dash fish ksh ksh93 mksh tcsh zsh",
 	ForksFirst: "bash zsh",
 	Interprets: "python pypy node nodejs perl ruby php",
+	HasApplets: "busybox toybox",
 	HidesName:  "MainThread",
 	Wraps:      "timeout xargs find time flock sudo doas",
 	RunsSteps:  "xargs",

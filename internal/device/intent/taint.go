@@ -123,7 +123,7 @@ func (j *Judge) noteIntake(h *Handle, w *Draft, unjudged uint64) {
 		self := j.Program(j.cfg.Self).Started()
 		begunBy = min(cmp.Or(begunBy, self), self)
 	}
-	if info, _ := j.cfg.Processes.Describe(h.Opener); (info.Started >= begunBy || info.Stamp == 0) && !info.IsShell && !info.IsVersionControl {
+	if info, _ := j.cfg.Processes.Describe(h.Opener); (info.Started >= begunBy || info.Stamp == 0) && (!info.IsShell || info.IsFork) && !info.IsVersionControl {
 		j.ledger.NoteIntake(finished.ID(h.Opener), h.Inode.Number(), unjudged)
 	}
 }

@@ -1,6 +1,7 @@
 package process
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -11,6 +12,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"vouch/internal/device/habits"
 	"vouch/internal/device/vfs"
 )
 
@@ -21,7 +23,13 @@ const argumentPatience, mostArgumentWaits = 250 * time.Millisecond, 40
 // than the client is hidden, so its first argument stands in, and all of them are returned too.
 func commandOf(p vfs.Process) (executable, arguments string) {
 	executable, err := os.Readlink(fmt.Sprintf("/proc/%d/exe", p))
-	if !errors.Is(err, fs.ErrPermission) {
+	if habits.HasApplets.Of(nameOf(executable)) {
+		words := append(wordsOf(p), "")
+		if habits.HasApplets.Of(nameOf(words[0])) {
+			words = words[1:]
+		}
+		return cmp.Or(words[0], executable), ""
+	} else if !errors.Is(err, fs.ErrPermission) {
 		return executable, ""
 	}
 	arguments = argumentsOf(p)

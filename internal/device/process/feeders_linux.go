@@ -75,7 +75,7 @@ func (w *watch) findFeeders() {
 		} else if !w.followSubstitution(input) && pipeOf(stat.parent, 0) != input {
 			if isShell(stat.parent) {
 				w.recallProducer(stat.parent, input)
-			} else if stat.forked || isInterpreter(stat.parent) {
+			} else if executable, _ := commandOf(stat.parent); stat.forked || stat.parent > 1 && !habits.Builds.Of(nameOf(executable)) { // make gives its jobs an empty pipe.
 				w.addStarter(stat.parent, input) // It gave no more than a pipe holds, and waits.
 			}
 		}
@@ -236,9 +236,12 @@ func writingEnd(p vfs.Process, pipe string) int {
 	return -1
 }
 
-// isForWriting goes by the link's own mode.
+// isForWriting goes by the link's own mode, or a socket's.
 func isForWriting(p vfs.Process, fd int) bool {
 	link, err := os.Lstat(descriptorPath(p, fd))
+	if err == nil && link.Mode()&0o400 != 0 && strings.HasPrefix(targetOf(p, fd), socketPipe) {
+		link, err = os.Stat(descriptorPath(p, fd))
+	}
 	return err == nil && link.Mode()&0o200 != 0
 }
 

@@ -1,10 +1,14 @@
 package process
 
 import (
+	"fmt"
 	"os"
 	"path"
 	"slices"
+	"strconv"
 	"strings"
+
+	"golang.org/x/sys/unix"
 
 	"vouch/internal/device/finished"
 	"vouch/internal/device/vfs"
@@ -42,19 +46,39 @@ func (w *watch) followSubstitution(pipe string) bool {
 	return false
 }
 
-// followNamedPipes goes by names, since asking what a file is could wait for its disk. So it also finds who fills a plain file that is being read.
+// followNamedPipes goes by names, so among siblings it also finds who fills a plain file that is being read. Any program may write a named pipe.
 func (w *watch) followNamedPipes() {
 	inputs := filesOf(w.id, false)
 	if len(inputs) == 0 {
 		return
 	}
-	for _, sibling := range slices.Concat(w.table.siblingsOf(w.id)) {
-		for _, output := range filesOf(sibling, true) {
-			if slices.Contains(inputs, output) {
-				w.addSideFeeder(sibling, output)
+	w.addWritersOf(inputs, slices.Concat(w.table.siblingsOf(w.id)))
+	for _, fd := range firstFiles {
+		name := targetOf(w.id, fd)
+		if slices.Contains(inputs, name) && fileOf(w.id, fd).Mode&unix.S_IFMT == unix.S_IFIFO && !slices.ContainsFunc(w.feeders, func(f *watch) bool { return f.feeds == name }) {
+			w.addWritersOf([]string{name}, everyProcess())
+		}
+	}
+}
+
+func (w *watch) addWritersOf(inputs []string, candidates []vfs.Process) {
+	for _, p := range candidates {
+		for _, fd := range firstFiles {
+			if output := targetOf(p, fd); p != w.id && slices.Contains(inputs, output) && isForWriting(p, fd) {
+				w.addSideFeeder(p, output)
 			}
 		}
 	}
+}
+
+func everyProcess() (all []vfs.Process) {
+	entries, _ := os.ReadDir("/proc")
+	for _, entry := range entries {
+		if id, err := strconv.ParseUint(entry.Name(), 10, 32); err == nil {
+			all = append(all, vfs.Process(id))
+		}
+	}
+	return all
 }
 
 // addSideFeeder takes in the producer's own pipeline too. It returns true.
@@ -98,7 +122,24 @@ func isDevice(name string) bool {
 
 func targetOf(p vfs.Process, fd int) string {
 	target, _ := os.Readlink(descriptorPath(p, fd))
+	if strings.HasPrefix(target, "socket:") {
+		switch socket := fileOf(p, fd); socket.Mode {
+		case unix.S_IFSOCK | unix.S_IRUSR:
+			return fmt.Sprint(socketPipe, socket.Ino)
+		case unix.S_IFSOCK | unix.S_IWUSR:
+			return fmt.Sprint(socketPipe, socket.Ino-1)
+		}
+	}
 	return target
+}
+
+// socketPipe begins the name of one of ksh's pipes: two sockets that are numbered in turn, and whose modes say which is read.
+const socketPipe = "pipe:socket"
+
+// fileOf takes what the kernel remembers, so it waits for no disk.
+func fileOf(p vfs.Process, fd int) (file unix.Statx_t) {
+	_ = unix.Statx(unix.AT_FDCWD, descriptorPath(p, fd), unix.AT_STATX_DONT_SYNC, unix.STATX_TYPE|unix.STATX_MODE|unix.STATX_INO, &file) // A failure leaves it zero.
+	return file
 }
 
 func isShell(p vfs.Process) bool {
