@@ -15,7 +15,6 @@ import (
 
 	"vouch/internal/device/process"
 	"vouch/internal/testbed"
-	"vouch/internal/testbed/known"
 )
 
 const goodText = "the whole good file, as everybody has it\n"
@@ -23,7 +22,6 @@ const goodText = "the whole good file, as everybody has it\n"
 // ending is a script that writes the file $f, which starts as goodText, or is new if the name says so.
 // Its w is testdata/writer.py.
 type ending struct {
-	races  bool // Before Linux 6.9 its half sometimes leaves, which is a known issue.
 	script string
 	// synced is what the other device must get. Otherwise it keeps what it had, and kept is held in place or, if torn, in quarantine.
 	synced, kept string
@@ -120,7 +118,8 @@ var endings = map[string]ending{
 	"killed before >(…)":                {script: `w say=half size=4 signal=KILL > >(cat >$f; touch $OUTSIDE/over); ` + awaitOver, kept: "half", needs: laterStatus | tracing | processTable},
 	"killed with that as its argument":  {script: `w open=>(cat >$f; touch $OUTSIDE/over) say=half size=4 signal=KILL; ` + awaitOver, kept: "half", needs: laterStatus | tracing | processTable},
 	"killed before tee and >(…)":        {script: `w say=half size=4 signal=KILL | tee >(cat >$f; touch $OUTSIDE/over); ` + awaitOver, kept: "half", needs: laterStatus | tracing | processTable},
-	"a named pipe from another shell": {script: `mkfifo $OUTSIDE/p; (cat $OUTSIDE/p >$f; true) & w say=half size=4 sleep=1 signal=KILL >$OUTSIDE/p; wait`, kept: "half", needs: laterStatus | tracing | processTable},
+	"a named pipe from another shell":   {script: `mkfifo $OUTSIDE/p; (cat $OUTSIDE/p >$f; true) & w say=half size=4 sleep=1 signal=KILL >$OUTSIDE/p; wait`, kept: "half", needs: laterStatus | tracing | processTable},
+	"that with a tee that starts late":  {script: `w say=half size=4 signal=KILL | tee >(cat >$f; touch $OUTSIDE/over) $(while [ -s $f ]; do sleep 0.01; done; sleep 0.1); ` + awaitOver, kept: "half", needs: laterStatus | tracing | processTable},
 	"killed before a subshell":          {script: `w say=half size=4 signal=KILL | (tee $f; true)`, kept: "half", needs: laterStatus | tracing | processTable},
 	"killed in a substitution":          {script: `cat <(w say=half size=4 signal=KILL) >$f`, kept: "half", needs: laterStatus | tracing | processTable},
 	"Ctrl-C in a synchronous dd":        {script: `(w say=half size=4; kill -INT $(<$OUTSIDE/sync); sleep 1) | sh -c "echo \$\$ >$OUTSIDE/sync; exec dd bs=4 oflag=dsync of=$f"`, kept: "half", needs: laterStatus},
@@ -235,7 +234,7 @@ func TestOnlyWhatAProgramEndedOnPurposeSyncs(t *testing.T) {
 				a.Wait()
 				a.Mount = fmt.Sprintf("/proc/%d/root%s", bed.PID("dev1"), a.Mount)
 			}
-			playEndings(t, bed, a, b, tools, client.lacks, slices.Contains(client.under, connectorKernel))
+			playEndings(t, bed, a, b, tools, client.lacks)
 		})
 	}
 }
@@ -270,7 +269,7 @@ func (e ending) applies(lacks sight) bool {
 	return e.needs&lacks == 0
 }
 
-func playEndings(t *testing.T, bed *testbed.Bed, a, b testbed.Device, tools string, lacks sight, isOldKernel bool) {
+func playEndings(t *testing.T, bed *testbed.Bed, a, b testbed.Device, tools string, lacks sight) {
 	t.Helper()
 	names := slices.DeleteFunc(slices.Sorted(maps.Keys(endings)), func(name string) bool { return !endings[name].applies(lacks) })
 	for i, name := range names {
@@ -296,9 +295,6 @@ func playEndings(t *testing.T, bed *testbed.Bed, a, b testbed.Device, tools stri
 		switch {
 		case e.synced != "":
 			assert.Equal(t, e.synced, there[file], name)
-			continue
-		case e.races && isOldKernel && there[file] == e.kept:
-			known.Races(t, "its half left", fmt.Errorf("%s: its half left", name))
 			continue
 		case strings.HasPrefix(name, "new:"):
 			assert.NotContains(t, there, file, name)

@@ -81,11 +81,12 @@ func everyProcess() (all []vfs.Process) {
 	return all
 }
 
-// addSideFeeder takes in the producer's own pipeline too. It returns true.
+// addSideFeeder takes in the producer's own pipeline too, though it may still be its shell's fork. It returns true.
 func (w *watch) addSideFeeder(p vfs.Process, pipe string) bool {
 	if !takesErrorsOf(p, pipe) {
 		w.addFeeder(w.table.watchListed(p, w.feeders), pipe)
-		if input := pipeOf(p, 0); input != "" && !isShell(p) {
+		stat, _ := w.table.stat(uint32(p))
+		if input := pipeOf(p, 0); input != "" && (stat.forked && input != pipeOf(stat.parent, 0) || !isShell(p)) {
 			w.followPipe(p, 0, input)
 		}
 	}
