@@ -1,14 +1,10 @@
 package apps
 
 import (
-	"errors"
 	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"vouch/internal/testbed"
-	"vouch/internal/testbed/known"
 )
 
 func TestASyncedFileThatIsStillOpenComesBackFromACrashMarked(t *testing.T) {
@@ -26,10 +22,6 @@ f = os.open("doc", os.O_WRONLY | os.O_CREAT); os.chdir("/"); os.write(f, b"text"
 				return
 			}
 			require.Equal(t, "text", b.Read("doc"))
-			if isMarked && testbed.AsUser() && markOn(b, "doc") == "" {
-				known.Races(t, "hidden", errors.New("a hidden program's open file left with no mark"))
-				return
-			}
 			require.Equal(t, isMarked, markOn(b, "doc") != "")
 		})
 	}

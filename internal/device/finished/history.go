@@ -67,6 +67,7 @@ type program struct {
 	carriedOn             bool    // It had come to rest, or worked on, when its save was judged.
 	catches               Signals // As it opened the file or began to write. A handler may remove itself before the close, and before a buffer is written.
 
+	descriptors  int64 // The fewest that it was seen to have with the file among them. A hidden one has let go only once it has fewer.
 	closes       int
 	closesBefore int    // Before its first write.
 	closed       uint64 // Zero if it has written since.

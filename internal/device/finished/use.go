@@ -1,6 +1,7 @@
 package finished
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"strings"
@@ -21,6 +22,8 @@ type Watch interface {
 	MayHaveOpen(inode uint64) bool
 	// HasOpen is true only if it is known to have one.
 	HasOpen(inode uint64) bool
+	// Descriptors counts all that it has, or is about to get from an open. It is zero if that is not known.
+	Descriptors() int64
 	// IsDirected reports whether its parent is one of those, and still has the pipe open.
 	IsDirected() bool
 	// ErrorsGoTo returns the inode of its standard error.
@@ -56,6 +59,9 @@ func (Steady) MayHaveOpen(uint64) bool { return true }
 
 // HasOpen implements Watch.
 func (Steady) HasOpen(uint64) bool { return false }
+
+// Descriptors implements Watch.
+func (Steady) Descriptors() int64 { return 0 }
 
 // IsDirected implements Watch.
 func (Steady) IsDirected() bool { return false }
@@ -132,7 +138,7 @@ func Open(inode uint64, opener ID, watch func(ID) Watch, now time.Time) *Use {
 	u := &Use{history: history{programs: []*program{{id: opener}}}, watch: watch, watches: map[ID]Watch{}, unseen: Steady{}, opened: now, inode: inode}
 	u.watchWriter(opener)
 	status := u.watches[opener].Status()
-	u.opener().catches, u.orphaned = status.Catches, u.isOrphan(status)
+	u.opener().catches, u.opener().descriptors, u.orphaned = status.Catches, u.watches[opener].Descriptors(), u.isOrphan(status)
 	if status.Command.has(habits.SyncsStumps) {
 		u.NoteEmptied()
 	}
@@ -193,6 +199,10 @@ func (u *Use) lookInto(writer *program) {
 	}
 	inode, known := watch.ErrorsGoTo()
 	u.takesErrors, u.errorsHidden = u.takesErrors || known && inode == u.inode, u.errorsHidden || !known
+	if !known {
+		now := watch.Descriptors()
+		writer.descriptors = min(cmp.Or(writer.descriptors, now), now)
+	}
 	if writer.forked && !writer.command.IsShell() {
 		for _, id := range watch.Origins() {
 			if !slices.Contains(u.sources, id) {
@@ -327,7 +337,7 @@ func (u *Use) IfCutOff(save Save) string {
 			return p.endedInput && !p.directs && p.child == 0
 		}
 		isUnheard := p.command.has(habits.SyncsStumps) && (p != u.opener() || p.command.ShowsProgress || u.saidBefore <= 1)
-		return u.IsAuthor(p.id) && (isUnheard || u.errorsHidden && (u.mapped || p.closed != u.step) || watch.HasOpen(u.inode))
+		return u.IsAuthor(p.id) && (isUnheard || u.errorsHidden && (u.mapped || p.closed != u.step || watch.Descriptors() >= p.descriptors) || watch.HasOpen(u.inode))
 	}
 	if u.hasItsOwnEnd(save) || !slices.ContainsFunc(u.programs, isPending) {
 		return ""

@@ -28,6 +28,7 @@ type world struct {
 	origins         []ID
 	forks           map[ID]Status
 	watching        int
+	descriptors     int64
 	said            uint64
 }
 
@@ -40,6 +41,7 @@ func (w watch) Status() Status          { return *w.status }
 func (w watch) IsOccupied() bool        { return w.calling }
 func (w watch) MayHaveOpen(uint64) bool { return true }
 func (w watch) HasOpen(uint64) bool     { return false }
+func (w watch) Descriptors() int64      { return w.descriptors }
 func (w watch) IsDirected() bool        { return w.directed }
 func (w watch) Close()                  { w.watching-- }
 

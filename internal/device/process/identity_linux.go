@@ -101,6 +101,15 @@ func (w *watch) ErrorsGoTo() (inode uint64, known bool) {
 	return inode, err == nil
 }
 
+// Descriptors needs no rights, but Linux 6.2.
+func (w *watch) Descriptors() int64 {
+	directory, err := os.Stat(fmt.Sprintf("/proc/%d/fd", w.id))
+	if err != nil {
+		return 0
+	}
+	return directory.Size()
+}
+
 // MayHaveOpen and HasOpen ask no file system anything. They need the right to trace the process.
 func (w *watch) MayHaveOpen(inode uint64) bool { return w.hasOpen(inode, true) }
 
