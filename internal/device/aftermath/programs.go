@@ -6,7 +6,11 @@ import (
 	"slices"
 	"time"
 
+	"vouch/internal/device/content"
+	"vouch/internal/device/entry"
 	"vouch/internal/device/finished"
+	"vouch/internal/device/habits"
+	"vouch/internal/device/held"
 	"vouch/internal/device/tree"
 	"vouch/internal/device/vfs"
 )
@@ -23,12 +27,15 @@ const unknownSource = "it was made from a file that was still being written when
 type awaited struct {
 	File, Inode uint64
 	Boot        uint64
+	Growth      int64 `json:",omitempty"` // By other programs' saves on top of it.
 	finished.Suspicion
 
 	watch    *Watch
 	folder   *tree.Folder
 	hasMoved bool
-	key      []byte
+	key      []byte     // Nil once it is deleted.
+	copies   []*awaited // They share its watch. The next run gives each its own.
+	isCopy   bool
 }
 
 func (a *awaited) store() {
@@ -37,26 +44,49 @@ func (a *awaited) store() {
 }
 
 func (a *awaited) NoteLate() {
-	a.WasLate = true
-	a.store()
+	for _, row := range append(slices.Clip(a.copies), a) {
+		if row.WasLate = true; !row.isDeleted() {
+			row.store()
+		}
+	}
 }
 
 func (a *awaited) mark(reason string) {
 	e := a.watch.Core.Get(a.folder.Key(a.File))
-	if reason != "" && e.Exists() && e.Ino() == a.Inode && !e.Saved.GetForeign() && int64(e.Saved.GetContent().GetSize()) == a.Size {
+	if reason != "" && e.Exists() && e.Ino() == a.Inode && !e.Saved.GetForeign() && int64(e.Saved.GetContent().GetSize()) == a.Size+a.Growth {
 		a.watch.Core.Mark(e.Key, reason)
 	}
 }
 
 func (a *awaited) MarkIfMoved(reason string) {
-	if a.hasMoved {
+	if a.hasMoved && !a.isDeleted() {
 		a.mark(reason)
+	}
+	for _, row := range a.copies {
+		row.MarkIfMoved(reason)
 	}
 }
 
+func (a *awaited) isDeleted() bool { return a.key == nil }
+
+func (a *awaited) IsOver() bool {
+	return a.isDeleted() && !slices.ContainsFunc(a.copies, func(row *awaited) bool { return !row.isDeleted() })
+}
+
 func (a *awaited) Delete() {
+	for _, row := range a.copies {
+		row.Delete()
+	}
+	a.deleteAlone()
+}
+
+func (a *awaited) deleteAlone() {
+	if a.isDeleted() {
+		return
+	}
 	w := a.watch
 	w.Index.Delete(a.key)
+	a.key = nil
 	if w.rows[a.Inode] = slices.DeleteFunc(w.rows[a.Inode], func(other *awaited) bool { return other == a }); len(w.rows[a.Inode]) == 0 {
 		delete(w.rows, a.Inode)
 	}
@@ -82,16 +112,56 @@ func (w *Watch) Follow(u *finished.Use, save finished.Save, mark func(reason str
 	w.poll(w.Aftermath.Follow(u, save, w.Stopwatch(), mark))
 }
 
-// Sealed runs once a draft is a file's last save.
-func (w *Watch) Sealed(e tree.File) {
+// Sealing says how a save was made.
+type Sealing struct {
+	Opener   finished.ID
+	Writer   string
+	Replaces bool // It keeps nothing of the last one.
+}
+
+func (a *awaited) suspects(id finished.ID) bool {
+	return slices.ContainsFunc(a.Programs, func(p finished.Suspect) bool { return p.ID == id })
+}
+
+// Sealed runs once a draft is a file's last save. What its bytes awaited in an earlier save, or in another file, they still do.
+func (w *Watch) Sealed(e tree.File, how Sealing) {
 	if e.Unsent == nil {
 		w.Store(e.Ino(), nil)
 		return
 	}
 	for _, earlier := range slices.Clone(w.rows[e.Ino()]) {
-		earlier.Delete()
+		if how.Replaces || earlier.suspects(how.Opener) {
+			earlier.deleteAlone()
+		} else {
+			earlier.Growth, earlier.hasMoved = int64(e.Saved.Content.GetSize())-earlier.Size, true
+			earlier.store()
+		}
+	}
+	if original := w.originalOf(e, how); original != nil {
+		s := original.Suspicion
+		s.Programs = slices.Clone(s.Programs)
+		row := w.await(e, s)
+		row.Growth, row.hasMoved, row.isCopy, original.copies = original.Growth, true, true, append(slices.DeleteFunc(original.copies, (*awaited).isDeleted), row)
+		row.store()
 	}
 	w.Store(e.Ino(), func(s finished.Suspicion) finished.Row { return w.await(e, s) })
+}
+
+// originalOf returns another program's followed save with the same bytes, or nil. A copier's need only have its size, until both are hashed.
+func (w *Watch) originalOf(e tree.File, how Sealing) *awaited {
+	saved := e.Saved.Content
+	for _, rows := range w.rows {
+		for _, a := range rows {
+			if a.Size+a.Growth != int64(saved.GetSize()) || a.Size < held.ByChance || a.isCopy || a.Inode == e.Ino() || a.Programs == nil || a.suspects(how.Opener) {
+				continue
+			}
+			other := w.Core.Peek(a.folder.Key(a.File)).GetSaved().GetContent()
+			if other != nil && (entry.SameContent(saved, other) || (content.Unhashed(saved) || content.Unhashed(other)) && (habits.Copies|habits.PassesBytes).Of(how.Writer)) {
+				return a
+			}
+		}
+	}
+	return nil
 }
 
 // AwaitSource follows Sealed for a save that was made from another's draft. The verdict on that deletes the row.

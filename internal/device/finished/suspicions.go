@@ -21,16 +21,20 @@ type Suspect struct {
 // Row is a stored Suspicion.
 type Row interface {
 	NoteLate()
-	// MarkIfMoved reaches a save that has become another file's.
+	// MarkIfMoved reaches a save that has become another file's, or part of a later one.
 	MarkIfMoved(reason string)
 	Delete()
+	// IsOver reports that no file has the save's bytes any longer.
+	IsOver() bool
 }
 
-// Store runs as an inode's draft becomes a save. That ends the following of its earlier ones. store is nil if the bytes are as they were.
+// Store runs as an inode's draft becomes a save. That ends the following of the earlier ones whose rows have gone. store is nil if the bytes are as they were.
 func (a *Aftermath) Store(inode uint64, store func(Suspicion) Row) {
-	a.drop(func(f *followed) bool { return f.inode == inode && (f.row == nil) == (store == nil) })
+	a.drop(func(f *followed) bool {
+		return f.inode == inode && (f.row == nil && store == nil || f.row != nil && f.row.IsOver())
+	})
 	for _, f := range a.saves {
-		if f.inode != inode || store == nil {
+		if f.inode != inode || f.row != nil {
 			continue
 		}
 		s := Suspicion{Size: f.save.Size, SizeBefore: f.save.SizeBefore, MayMoveOn: f.mayMoveOn}

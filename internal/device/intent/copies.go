@@ -6,6 +6,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"vouch/internal/device/aftermath"
 	"vouch/internal/device/entry"
 	"vouch/internal/device/finished"
 	"vouch/internal/device/held"
@@ -131,7 +132,7 @@ func (j *Judge) noteSources(n Inode, w *Draft) {
 			}
 		}
 	}
-	j.cfg.Aftermath.Sealed(j.entryOf(n))
+	j.cfg.Aftermath.Sealed(j.entryOf(n), aftermath.Sealing{Opener: finished.ID(w.Opener), Writer: string(w.Writer), Replaces: w.Truncated})
 	delete(j.unjudged, n.Number())
 	for _, input := range w.inputs {
 		j.awaitVerdict(n, input)

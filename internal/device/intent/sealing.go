@@ -82,7 +82,9 @@ func (j *Judge) MarkSave(n Inode, w *Draft) {
 	j.ledger.NoteSave(n.Number(), entries[0].ID)
 	mark, name := j.core.Marker(n), string(entries[0].Place.Name)
 	if slices.ContainsFunc(entries, func(e tree.File) bool { return e.Unsent != nil }) {
-		w.Marks.Add(shape.Misgiving(name))
+		if w.Marks.Add(shape.Misgiving(name)); w.LastUse == nil && w.Closed && !w.isAccepted { // A crash came before its running program was stored.
+			w.Marks.Add(finished.Suspicion{}.Unseen(false))
+		}
 		w.Marks.SendTo(func(reason string) {
 			// A format's end outweighs an end that was missed, and never a failure that was seen.
 			if !shape.ProvesWhole || finished.IsFailure(reason) {
