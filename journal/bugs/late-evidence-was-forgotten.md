@@ -25,10 +25,10 @@
 - **Wrong turn:** Recording a reading before its copy was logged made a parent that only takes in a child's output a reader itself. An HDF5 file was then marked as unread.
 - **Regressions, which a model found by attacking this fix:** A batch whose files were all appended to, or named like logs, never went on: a failure held all 20, and 904 of 5,000 healthy ones made way and were marked.
   One such file now goes on from another (`TestABatchGoesOnFromEachFileThoughAllLookLikeLogs`). A healthy `wget` had 15 of 20 undated pages marked while it still ran. Only its end counts now, and only through its next file
-  (`TestAnUndatedDownloadIsMarkedOnlyIfItsProgramFails`). So a cut download that two more follow, or an exit with 8, is silent, as in the sixth release.
+  (`TestAnUndatedDownloadIsMarkedOnlyIfItsProgramFails`). It is [now followed](seen-failures-were-excused.md) through any number.
 - **Tests:** Those of `files/followed_test.go`, most with a restart, a crash and two hours put in; `TestASyncedFileThatIsStillOpenComesBackFromACrashMarked`; `TestOtherUsersProgramsAreListedIfTheyMayEnter`.
 - **Cost:** A row written and deleted for each save whose program runs on. A look at the writer's descriptors for each close after an fsync. A healthy save with no fsync is marked if its program ends within the minute while no client runs.
   So is a failed batch's last good file, if that shrank.
 - **Healthy work:** 24 jobs ran in one folder, beside a held file that had been read, with two hand-overs and two crashes between them: 14 of `TestEverydayProgramsSyncUnaided`'s, and 10 scripts that tolerate a failed step.
   Of their 775 names, the sixth release held, marked and copied none, and nor does this. All of `test/apps` passed before and after, with no expectation changed.
-- **Tried, and left out:** Marking a failed step whatever its file's size. That ends five silent routes, but marked 3 of those 10 scripts, two of them loops whose last test is false.
+- **Tried, and left out:** Marking a failed step whatever its file's size. That ends five silent routes, but marked 3 of those 10 scripts, two of them loops whose last test is false. [A later rule](seen-failures-were-excused.md) does it.

@@ -2,8 +2,6 @@ package files
 
 import (
 	"bytes"
-	"os"
-	"slices"
 
 	"vouch/internal/device/settle"
 	"vouch/internal/device/sharing"
@@ -17,15 +15,6 @@ import (
 // A writer that was killed may still have a temporary file open as its script renames that.
 func isBeginning(e *file) bool {
 	return e.Draft != nil && (e.Draft.Held != "" || e.Agreed == nil || settle.IsTemporary(string(e.Agreed.Place.Name)))
-}
-
-// beginLastStep runs before a rename. A program that has a temporary file open to add to it has not finished that, though it has yet to write.
-func (c *Core) beginLastStep(p Process, e *file) {
-	n := c.byEntry[e.key]
-	adds := func(h *handle) bool { return h.Opener == p && h.Flags&os.O_APPEND != 0 && !h.Flushed }
-	if n != nil && n.work == nil && settle.IsTemporary(string(e.Place.Name)) && slices.ContainsFunc(n.handles, adds) && c.startDraft(n, false) == nil {
-		c.saveWork(n)
-	}
 }
 
 // noteBeginning runs before an entry's inode is moved to another name.
@@ -71,12 +60,7 @@ func (c *Core) dropBeginning(e *file) {
 		return
 	}
 	c.retireNode(e)
-	for e.Unsent = nil; e.Saved.GetBeginning() && len(e.Earlier) > 0; {
-		last := len(e.Earlier) - 1
-		e.Saved, e.Earlier = e.Earlier[last], e.Earlier[:last]
-		e.Saved.Parent = nil
-	}
-	if e.Saved.Beginning || e.Agreed == nil {
+	if e.DropBeginnings(); e.Saved.Beginning || e.Agreed == nil {
 		c.withdraw(e)
 		return
 	}

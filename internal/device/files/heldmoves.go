@@ -36,6 +36,9 @@ func (c *Core) couldComeBack(e *file) bool {
 
 // holdOnItsWayOut runs before a rename. An ignored file that was made from a held one is held only once it could leave.
 func (c *Core) holdOnItsWayOut(top *file, to *wire.Place) error {
+	if n := c.byEntry[top.key]; c.intent.AwaitsLastStep(top.view()) && c.startDraft(n, false) == nil {
+		c.saveWork(n)
+	}
 	if !c.intent.MayFreeUnheld(top.view(), to) {
 		return nil
 	}
