@@ -102,6 +102,10 @@ func (d *Device) lockShown(ctx context.Context, path string) (_ locks.File, isNe
 func (d *Device) Unlock(ctx context.Context, path string) (held bool, _ error) {
 	subject, err := d.core.LockSubject(path)
 	if err == nil {
+		d.core.AskForStores(path)
+		err = d.settleMount(ctx)
+	}
+	if err == nil {
 		held, err = d.locks.Release(ctx, subject)
 	}
 	if err == nil && !held && subject.ID == 0 {

@@ -82,6 +82,7 @@ type Lock struct {
 	Automatic     bool                   `protobuf:"varint,5,opt,name=automatic,proto3" json:"automatic,omitempty"`         // Taken by opening the file, and given back when that is done.
 	TimeNs        int64                  `protobuf:"varint,6,opt,name=time_ns,json=timeNs,proto3" json:"time_ns,omitempty"` // When it was taken, by the shard's clock.
 	User          string                 `protobuf:"bytes,160,opt,name=user,proto3" json:"user,omitempty"`                  // As in Revision.
+	Trail         []*LockMove            `protobuf:"bytes,190,rep,name=trail,proto3" json:"trail,omitempty"`                // The names that it has lately left, oldest first: only from and time_ns.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -163,6 +164,13 @@ func (x *Lock) GetUser() string {
 		return x.User
 	}
 	return ""
+}
+
+func (x *Lock) GetTrail() []*LockMove {
+	if x != nil {
+		return x.Trail
+	}
+	return nil
 }
 
 // LockSummary says whether a copy of a folder's locks is current.
@@ -901,7 +909,7 @@ var File_locks_proto protoreflect.FileDescriptor
 
 const file_locks_proto_rawDesc = "" +
 	"\n" +
-	"\vlocks.proto\x12\x05vouch\x1a\vmodel.proto\"\xb2\x01\n" +
+	"\vlocks.proto\x12\x05vouch\x1a\vmodel.proto\"\xda\x01\n" +
 	"\x04Lock\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x16\n" +
 	"\x06device\x18\x02 \x01(\tR\x06device\x12\"\n" +
@@ -909,7 +917,8 @@ const file_locks_proto_rawDesc = "" +
 	"\x04file\x18\x04 \x01(\x06R\x04file\x12\x1c\n" +
 	"\tautomatic\x18\x05 \x01(\bR\tautomatic\x12\x17\n" +
 	"\atime_ns\x18\x06 \x01(\x03R\x06timeNs\x12\x13\n" +
-	"\x04user\x18\xa0\x01 \x01(\tR\x04user\"=\n" +
+	"\x04user\x18\xa0\x01 \x01(\tR\x04user\x12&\n" +
+	"\x05trail\x18\xbe\x01 \x03(\v2\x0f.vouch.LockMoveR\x05trail\"=\n" +
 	"\vLockSummary\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x14\n" +
 	"\x05count\x18\x02 \x01(\rR\x05count\"\x7f\n" +
@@ -1003,26 +1012,27 @@ var file_locks_proto_goTypes = []any{
 }
 var file_locks_proto_depIdxs = []int32{
 	13, // 0: vouch.Lock.place:type_name -> vouch.Place
-	2,  // 1: vouch.LockNews.summary:type_name -> vouch.LockSummary
-	13, // 2: vouch.LockNews.ended:type_name -> vouch.Place
-	1,  // 3: vouch.LockNews.begun:type_name -> vouch.Lock
-	0,  // 4: vouch.LockRequest.verb:type_name -> vouch.LockRequest.Verb
-	13, // 5: vouch.LockRequest.place:type_name -> vouch.Place
-	3,  // 6: vouch.LockReply.news:type_name -> vouch.LockNews
-	1,  // 7: vouch.LockReply.lock:type_name -> vouch.Lock
-	2,  // 8: vouch.LocksReply.summary:type_name -> vouch.LockSummary
-	1,  // 9: vouch.LocksReply.locks:type_name -> vouch.Lock
-	2,  // 10: vouch.FolderLocks.summary:type_name -> vouch.LockSummary
-	10, // 11: vouch.FolderLocks.moves:type_name -> vouch.LockMove
-	9,  // 12: vouch.FolderLocks.releases:type_name -> vouch.LockRelease
-	13, // 13: vouch.LockMove.from:type_name -> vouch.Place
-	13, // 14: vouch.LockMove.to:type_name -> vouch.Place
-	11, // 15: vouch.LockHolders.holders:type_name -> vouch.LockHolder
-	16, // [16:16] is the sub-list for method output_type
-	16, // [16:16] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	10, // 1: vouch.Lock.trail:type_name -> vouch.LockMove
+	2,  // 2: vouch.LockNews.summary:type_name -> vouch.LockSummary
+	13, // 3: vouch.LockNews.ended:type_name -> vouch.Place
+	1,  // 4: vouch.LockNews.begun:type_name -> vouch.Lock
+	0,  // 5: vouch.LockRequest.verb:type_name -> vouch.LockRequest.Verb
+	13, // 6: vouch.LockRequest.place:type_name -> vouch.Place
+	3,  // 7: vouch.LockReply.news:type_name -> vouch.LockNews
+	1,  // 8: vouch.LockReply.lock:type_name -> vouch.Lock
+	2,  // 9: vouch.LocksReply.summary:type_name -> vouch.LockSummary
+	1,  // 10: vouch.LocksReply.locks:type_name -> vouch.Lock
+	2,  // 11: vouch.FolderLocks.summary:type_name -> vouch.LockSummary
+	10, // 12: vouch.FolderLocks.moves:type_name -> vouch.LockMove
+	9,  // 13: vouch.FolderLocks.releases:type_name -> vouch.LockRelease
+	13, // 14: vouch.LockMove.from:type_name -> vouch.Place
+	13, // 15: vouch.LockMove.to:type_name -> vouch.Place
+	11, // 16: vouch.LockHolders.holders:type_name -> vouch.LockHolder
+	17, // [17:17] is the sub-list for method output_type
+	17, // [17:17] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_locks_proto_init() }

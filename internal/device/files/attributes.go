@@ -41,7 +41,7 @@ func (c *Core) SetAttr(ctx context.Context, p Process, number Node, change Chang
 	if change.Mode != nil || change.Mtime != nil {
 		err := c.changeAttributes(number, change.Mtime != nil, func(attributes *wire.Attributes) error {
 			if change.Mode != nil {
-				attributes.Mode = uint32(change.Mode.Perm())
+				attributes.Mode = c.locks.ModeBy(p, c.entryOf(c.byNumber[number]).view(), uint32(change.Mode.Perm()))
 			}
 			if change.Mtime != nil {
 				attributes.MtimeNs = int64(change.Mtime.Sub(time.Unix(0, 0))) // Unlike UnixNano, Sub saturates.

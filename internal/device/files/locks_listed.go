@@ -55,7 +55,7 @@ func (c *Core) lockToOpen(number Node, flags int) (opened func(), _ error) {
 		c.notify(c.locks.Standing(*listed).Path, "a program could not open it for writing, because "+err.Error()+". Open it again after `vouch wait`")
 		return nil, syscall.EAGAIN
 	}
-	if n.orphan.where() != nil && !n.lastChance {
+	if n.orphan.where() != nil { // Even if the kernel will not try again: no work may begin on the old revision.
 		c.afterwards(opened)
 		return nil, syscall.ESTALE
 	}

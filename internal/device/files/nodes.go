@@ -317,14 +317,16 @@ func (c *Core) attrOf(n *node) Attr {
 		attr = describeEntry(c.entryOf(n))
 	}
 	attr.Node, attr.Inode, attr.Links = n.id, n.inode, uint32(len(n.names))
-	attr.PerProgram = c.dependsOnProgram(n)
+	if attr.PerProgram = c.dependsOnProgram(n); len(n.names) > 0 && n.names[0] != wire.RootDirectory {
+		attr.Rebuilt = Lineage(n.names[0])
+	}
 	if n.isFallback() {
 		attr.Links = 1
 	} else if attr.Mode&0o200 == 0 {
 		attr.Mode |= c.journals.CompanionMode(c.entryOf(n).view())
 	}
 	if c.lockAgainst(n) != nil {
-		attr.Mode &^= 0o222 // So that an editor opens it read-only, before any work is done.
+		attr.Mode = c.locks.Mask(c.entryOf(n).shared(), attr.Mode)
 	}
 	return attr
 }

@@ -31,7 +31,7 @@ func (c *Core) beginStalePatch(ctx context.Context, h *handle, p Process, change
 		return false
 	}
 	known, isStale := c.intent.StalePatch(p, &h.Handle, change.evidence())
-	if !isStale || intent.IsShownToOthers(p, n) {
+	if !isStale || intent.IsShownToOthers(p, &h.Handle) {
 		return isStale
 	}
 	size, name := int64(e.Saved.Content.GetSize()), c.nameOf(e)
@@ -40,7 +40,7 @@ func (c *Core) beginStalePatch(ctx context.Context, h *handle, p Process, change
 	c.mu.Lock()
 	if draft == nil {
 		return true
-	} else if n.work != nil || c.entryOf(n) == nil || intent.IsShownToOthers(p, n) {
+	} else if n.work != nil || c.entryOf(n) == nil || intent.IsShownToOthers(p, &h.Handle) {
 		draft.Discard()
 		return true
 	}

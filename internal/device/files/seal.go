@@ -241,6 +241,9 @@ func (c *Core) withdraw(e *file) {
 // retireNode has the kernel get a new node for an entry, since it caches pages by node.
 func (c *Core) retireNode(e *file) {
 	lineage := e.Lineage
+	if e.Link == 0 { // A lock from an earlier client has no handle.
+		lineage = cmp.Or(lineage, e.inode())
+	}
 	if n := c.byEntry[e.key]; n != nil && (len(n.handles) > 0 || n.lingers()) {
 		lineage = uint64(n.lineage)
 	}

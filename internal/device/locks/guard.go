@@ -8,10 +8,13 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/hashicorp/golang-lru/v2/simplelru"
+
 	"vouch/internal/device/deferral"
 	"vouch/internal/device/ignore"
 	"vouch/internal/device/index"
 	"vouch/internal/device/report"
+	"vouch/internal/device/seen"
 	"vouch/internal/device/tree"
 	"vouch/internal/wire"
 )
@@ -42,6 +45,7 @@ type Guard struct {
 	tables  Tables
 	device  string
 	folders map[*tree.Folder]*guarded
+	masked  *simplelru.LRU[tree.Key, []seen.Process] // The files that have shown a lock in their mode, and who opened them then.
 }
 
 type guarded struct {
@@ -52,7 +56,8 @@ type guarded struct {
 
 // NewGuard returns the Guard of the named device.
 func NewGuard(core Core, x *index.Index, tables Tables, device string) *Guard {
-	return &Guard{core: core, index: x, tables: tables, device: device, folders: map[*tree.Folder]*guarded{}}
+	masked, _ := simplelru.NewLRU[tree.Key, []seen.Process](maxMasked, nil) // It only fails for a bad size.
+	return &Guard{core: core, masked: masked, index: x, tables: tables, device: device, folders: map[*tree.Folder]*guarded{}}
 }
 
 // in begins with the locks that the index has.

@@ -202,8 +202,11 @@ func (k *Keeper) Take(ctx context.Context, f File) error {
 	if err := k.awaitHead(ctx, f.Folder, taken, true); err != nil {
 		return fmt.Errorf("it is locked, but its newest revision is not here yet: %w", err)
 	}
-	if s := k.files.Standing(f); s.Behind && !k.mine(before) && k.mine(s.Lock) {
+	if s := k.files.Standing(f); s.Behind && k.mine(s.Lock) {
 		stale := errors.New("a newer revision is waiting until the file here is closed, accepted or discarded. Do that first")
+		if k.mine(before) && !before.Automatic {
+			return stale
+		}
 		return errors.Join(stale, k.release(ctx, f.Folder, s.Lock))
 	}
 	return nil

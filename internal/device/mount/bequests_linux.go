@@ -5,6 +5,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strconv"
 
 	"vouch/internal/device/filelock"
 	"vouch/internal/device/tether"
@@ -15,6 +16,7 @@ import (
 func (s *locks) bequeath() {
 	for _, file := range s.table.Changed() {
 		var names []string
+		texts := map[string][]byte{}
 		for _, held := range s.table.Held(file) {
 			switch t, known := s.tenants[held.Handle][held.Owner]; {
 			case !known || !held.IsWhole() || s.memory == "":
@@ -22,11 +24,14 @@ func (s *locks) bequeath() {
 				names = append(names, t.bequest)
 			default:
 				names = append(names, tether.Bequest{Lock: held, Connection: s.connection, On: t.file, Opener: t.opener, MayDesert: t.isOver != nil}.Name())
+				if uint64(t.rebuilt) != file {
+					texts[names[len(names)-1]] = strconv.AppendUint(nil, uint64(t.rebuilt), 16)
+				}
 			}
 		}
 		for _, name := range names {
 			if !slices.Contains(s.bequests[file], name) {
-				_ = os.WriteFile(filepath.Join(s.memory, name), nil, 0o600)
+				_ = os.WriteFile(filepath.Join(s.memory, name), texts[name], 0o600)
 			}
 		}
 		for _, name := range s.bequests[file] {
@@ -40,8 +45,10 @@ func (s *locks) bequeath() {
 	}
 }
 
-// inherit takes up the locks that earlier clients left. Those of this connection go on as they were. The others are under no handle.
+// inherit takes up the locks that earlier clients left. Those of this connection go on as they were. The others are under no handle,
+// and also hold the lineage that their bequest's text names, in case the index is new.
 func (s *locks) inherit() {
+	var seconds []func()
 	for i, b := range tether.Bequests(s.memory) {
 		held, t := b.Lock, tenancy{file: b.On, process: b.Process, opener: b.Opener}
 		if b.Connection == s.connection && s.connection != 0 {
@@ -57,11 +64,27 @@ func (s *locks) inherit() {
 			_ = os.Remove(filepath.Join(s.memory, b.Name()))
 			continue
 		}
-		s.addTenant(held, t)
-		s.table.Try(held)
-		s.bequests[held.File] = append(s.bequests[held.File], b.Name())
+		s.takeUp(held, t, b.Name())
+		text, _ := os.ReadFile(filepath.Join(s.memory, b.Name()))
+		if rebuilt, _ := strconv.ParseUint(string(text), 16, 64); rebuilt != 0 && t.bequest != "" {
+			held.File, held.Owner.ID = rebuilt, held.Owner.ID-math.MaxUint32
+			seconds = append(seconds, func() {
+				if _, isTaken := s.table.Blocker(held); !isTaken {
+					s.takeUp(held, t, b.Name())
+				}
+			})
+		}
+	}
+	for _, takeUp := range seconds {
+		takeUp()
 	}
 	s.bequeath()
+}
+
+func (s *locks) takeUp(held filelock.Lock, t tenancy, bequest string) {
+	s.addTenant(held, t)
+	s.table.Try(held)
+	s.bequests[held.File] = append(s.bequests[held.File], bequest)
 }
 
 // hasEnded asks the keeper of another connection about a lock. If there is none, processes' descriptors must tell.

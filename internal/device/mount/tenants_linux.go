@@ -24,6 +24,7 @@ type tenancy struct {
 	opener  process.Opener
 	isOver  func(rival int) bool // Nil if the kernel will say. It takes the opener that wants the lock.
 	bequest string               // Its name, if it is from another connection.
+	rebuilt vfs.Lineage          // As in vfs.Attr.
 }
 
 func (t tenancy) hasDeserted(int) bool {
@@ -45,7 +46,7 @@ func (l *loop) noteTenant(wanted filelock.Lock, thread uint32, unflushed bool) {
 	if err != nil {
 		return
 	}
-	t = tenancy{process: wanted.Process, file: process.File{Device: l.locks.device, Inode: attr.Inode}}
+	t = tenancy{process: wanted.Process, file: process.File{Device: l.locks.device, Inode: attr.Inode}, rebuilt: attr.Rebuilt}
 	t.opener = process.OpenerOf(l.adapter.untraced.openerOf(wanted))
 	if session, _ := unix.Getsid(int(wanted.Process)); session != t.opener.Session { // The opener has ended, or the taker has left it.
 		t.opener = process.OpenerOf(int(wanted.Process))

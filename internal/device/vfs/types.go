@@ -40,6 +40,8 @@ type Attr struct {
 	Unsynced     bool // A power cut could take it back, so the kernel must call GetAttr before it answers a program.
 	PerProgram   bool // What its name leads to depends on who asks, so the kernel may not remember that.
 	ByFormerName bool // It is a directory that has left the name by which this program found it.
+
+	Rebuilt Lineage // The one that it would have in a new index, or zero.
 }
 
 // Change is what SetAttr alters. Nil fields stay as they are, but the ctime always moves.

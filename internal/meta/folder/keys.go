@@ -22,6 +22,7 @@
 //	P folder file              Purge
 //	U folder time seq          Undoing
 //	L folder dir name          Lock
+//	M folder dir name          LockMove: where a lock that has left the name is now
 //	H folder device            LockHolder
 //	a user 0 time folder seq   a person's revision
 //	g user 0 time folder n     Downloads
@@ -57,6 +58,7 @@ const (
 	purgeTag    = 'P'
 	undoingTag  = 'U'
 	lockTag     = 'L'
+	trailTag    = 'M'
 	holderTag   = 'H'
 	authorTag   = 'a'
 	downloadTag = 'g'

@@ -108,7 +108,7 @@ func (w *writer) carryLocks(previous, next *wire.Revision) {
 	case !isDirectory(next) && !next.Deleted:
 		if lock := w.lockFor(previous, next); lock != nil {
 			w.endLock(lock)
-			w.putLock(&wire.Lock{Id: lock.Id, Device: lock.Device, User: lock.User, Place: next.Place, File: next.File, Automatic: lock.Automatic, TimeNs: lock.TimeNs})
+			w.putLock(&wire.Lock{Id: lock.Id, Device: lock.Device, User: lock.User, Place: next.Place, File: next.File, Automatic: lock.Automatic, TimeNs: lock.TimeNs, Trail: w.trailAfter(lock, next.Place)})
 		}
 	}
 }
@@ -122,6 +122,12 @@ func (w *writer) lockFor(previous, next *wire.Revision) *wire.Lock {
 	}
 	if lock := w.lockAt(next.Place); lock != nil {
 		return lock
+	}
+	if w.format >= formats.LockTrails {
+		if brought != nil {
+			return brought
+		}
+		return w.lockThatLeft(next.Place)
 	}
 	moves, madeNs := &w.folder.Locks.Moves, w.timeNs
 	if w.format >= formats.LockReleases { // Changes that were made offline, far apart, are committed together.

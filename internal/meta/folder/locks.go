@@ -109,7 +109,7 @@ func (w *writer) take(file uint64, automatic bool) (_ *wire.Lock, seq uint64, _ 
 	case summary == nil:
 		w.folder.Locks = &wire.FolderLocks{Summary: &wire.LockSummary{}}
 	}
-	lock := &wire.Lock{Id: summary.GetVersion() + 1, Device: w.device, User: w.user, Place: head.Place, File: head.File, Automatic: automatic, TimeNs: since}
+	lock := &wire.Lock{Id: summary.GetVersion() + 1, Device: w.device, User: w.user, Place: head.Place, File: head.File, Automatic: automatic, TimeNs: since, Trail: old.GetTrail()}
 	w.putLock(lock)
 	return lock, head.Seq, nil
 }
@@ -128,14 +128,17 @@ func (w *writer) releaseAll(lastID uint64, onlyAutomatic bool) {
 // putLock replaces whichever lock has the place.
 func (w *writer) putLock(lock *wire.Lock) {
 	if old := w.lockAt(lock.Place); old != nil {
+		w.dropTrail(old)
 		w.countLock(old, -1)
 	}
 	kv.Save(w.tx, w.lockKey(lock.Place), lock)
+	w.putTrail(lock)
 	w.countLock(lock, +1)
 }
 
 func (w *writer) endLock(lock *wire.Lock) {
 	w.tx.Delete(w.lockKey(lock.Place))
+	w.dropTrail(lock)
 	w.countLock(lock, -1)
 }
 

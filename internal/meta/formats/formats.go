@@ -53,6 +53,7 @@ const (
 	MovesOut      = 6 // The deletion that ends a move to another folder is no harm.
 
 	BoundedPurges = 7 // A repeated purge leaves a file that has changed since it was looked at.
+	LockTrails    = 7 // Each lock remembers the names that it has left.
 	MovedMarks    = 7 // A revision says that it ends a move to another folder.
 )
 

@@ -1,0 +1,43 @@
+package apps
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestAFlockOutlastsATornPidFileAndALostIndex(t *testing.T) {
+	bed, a, _ := pair(t)
+	sh(t, a, "echo 1 >job")
+	bed.Sync()
+	shell := startSession(t, a, "bash", "echo answered")
+	shell.do("exec 9>job; flock 9; echo 2 >&9")
+	for _, losesIndex := range []bool{false, true, false} {
+		if bed.Kill(a.Name); losesIndex {
+			require.NoError(t, os.RemoveAll(filepath.Join(a.State, "index")))
+		}
+		bed.Restart(a.Name)
+		a.Wait()
+		require.Equal(t, "taken", sh(t, a, "flock -n job echo free || echo taken"), losesIndex)
+	}
+	shell.do("exec 9>&-")
+	require.Equal(t, "free", sh(t, a, "flock -w 60 job echo free"))
+}
+
+func TestUnlockDoesNotPassWhatWasStoredThroughAMapping(t *testing.T) {
+	need(t, "python3")
+	bed, a, b := pair(t)
+	a.Write("f", "old")
+	bed.Sync()
+	a.Run("lock", a.Path("f")).OK()
+	program := startLocker(t, a)
+	program.do(`import mmap; fd = rw("f"); m = mmap.mmap(fd, 0); m[:] = b"new"`)
+	a.Run("unlock", a.Path("f")).Fails(1, "still being written")
+	program.do("m.flush(); m.close(); os.close(fd)")
+	a.Wait()
+	a.Run("unlock", a.Path("f")).OK()
+	b.Run("lock", b.Path("f")).OK()
+	require.Equal(t, "new", b.Read("f"))
+}
