@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 
 	"vouch/internal/access"
 	"vouch/internal/wire"
@@ -41,10 +42,15 @@ func (a *Admin) StillHas(ctx context.Context, folder, who string) string {
 func (a *Admin) routeTo(ctx context.Context, folder, who string) string {
 	if ref := access.ParseWho(who); ref != nil {
 		party, _ := a.Party(ctx, ref)
-		if i := slices.IndexFunc(party.Grants, func(g Grant) bool { return g.Folder.Name == folder && g.Through != "" }); i >= 0 {
-			return "group:" + party.Grants[i].Through
+		var routes []string
+		for _, g := range party.Grants {
+			if g.Folder.Name == folder && g.Through != "" {
+				routes = append(routes, "group:"+g.Through)
+			} else if g.Folder.Name == folder && g.Device != "" {
+				routes = append(routes, "the device "+g.Device)
+			}
 		}
-		return ""
+		return strings.Join(routes, " and ")
 	}
 	reply, _ := a.Meta.Access(ctx, &wire.AccessRequest{Device: who})
 	switch {

@@ -95,7 +95,8 @@ type Party struct {
 // Grant is one way in which a party has a folder.
 type Grant struct {
 	*wire.Grant
-	Through string // A group, unless it is the party's own.
+	// One of these names the group or the device that has it, unless it is the party's own.
+	Through, Device string
 }
 
 // Party gathers one, as a request names it.
@@ -108,6 +109,9 @@ func (a *Admin) Party(ctx context.Context, ref *wire.Party) (Party, error) {
 	for _, grant := range detail.Grants {
 		party.Grants = append(party.Grants, Grant{Grant: grant})
 	}
+	for _, own := range detail.DeviceGrants {
+		party.Grants = append(party.Grants, Grant{Grant: own.Grant, Device: own.Device})
+	}
 	if ref.Kind == wire.Party_USER {
 		if party.Groups, err = a.Parties(ctx, &wire.PartiesRequest{Of: detail.Party}); err != nil {
 			return party, err
@@ -118,7 +122,7 @@ func (a *Admin) Party(ctx context.Context, ref *wire.Party) (Party, error) {
 			return party, err
 		}
 		for _, grant := range detail.Grants {
-			party.Grants = append(party.Grants, Grant{grant, group.Name})
+			party.Grants = append(party.Grants, Grant{Grant: grant, Through: group.Name})
 		}
 	}
 	slices.SortStableFunc(party.Grants, func(x, y Grant) int { return cmp.Compare(x.Folder.Name, y.Folder.Name) })

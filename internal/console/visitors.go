@@ -33,7 +33,7 @@ func (d *door) roleOf(r *http.Request, s *session) (wire.Visitor_Role, error) {
 		if onlyLooks(r) {
 			patience = outageTimeout
 		}
-		ctx, cancel := context.WithTimeout(r.Context(), patience)
+		ctx, cancel := context.WithTimeout(context.WithoutCancel(r.Context()), patience) // A visitor who hangs up makes no outage.
 		defer cancel()
 		switch now, err := d.admin.Meta.Visitor(ctx, s.visitor.User); {
 		case err == nil && now.Account.GetSinceNs() == s.visitor.Account.SinceNs:

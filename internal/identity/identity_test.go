@@ -31,6 +31,8 @@ func TestATokenSurvivesLineWrappingButNotTruncation(t *testing.T) {
 
 	_, err = ParseToken(text[:len(text)-8])
 	require.ErrorContains(t, err, "not a whole enrolment token")
+	_, err = ParseToken(text + "\n" + text)
+	require.ErrorContains(t, err, "more than one")
 }
 
 func TestRenewalKeepsTheHolderAndIsStoredPrivately(t *testing.T) {

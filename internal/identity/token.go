@@ -43,6 +43,9 @@ func (t Token) Encode() (string, error) {
 // ParseToken reads what Encode wrote, even if mail has wrapped its lines.
 func ParseToken(text string) (Token, error) {
 	errMangled := errors.New("this is not a whole enrolment token: copy all of it, from " + tokenPrefix + " to the end")
+	if strings.Count(text, tokenPrefix) > 1 {
+		return Token{}, errors.New("this is more than one enrolment token: give one at a time")
+	}
 	encoded, ok := strings.CutPrefix(strings.Join(strings.Fields(text), ""), tokenPrefix)
 	raw, err := base64.RawURLEncoding.DecodeString(encoded)
 	if !ok || err != nil {

@@ -730,8 +730,9 @@ func (x *PartyList) GetNextPage() []byte {
 type PartyDetail struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Party         *Party                 `protobuf:"bytes,1,opt,name=party,proto3" json:"party,omitempty"`
-	Grants        []*Grant               `protobuf:"bytes,2,rep,name=grants,proto3" json:"grants,omitempty"`   // Its own, and not its groups'.
-	Devices       []*Device              `protobuf:"bytes,3,rep,name=devices,proto3" json:"devices,omitempty"` // A user's.
+	Grants        []*Grant               `protobuf:"bytes,2,rep,name=grants,proto3" json:"grants,omitempty"`                                 // Its own, and not its groups'.
+	Devices       []*Device              `protobuf:"bytes,3,rep,name=devices,proto3" json:"devices,omitempty"`                               // A user's.
+	DeviceGrants  []*DeviceGrant         `protobuf:"bytes,4,rep,name=device_grants,json=deviceGrants,proto3" json:"device_grants,omitempty"` // Those devices' own.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -787,6 +788,65 @@ func (x *PartyDetail) GetDevices() []*Device {
 	return nil
 }
 
+func (x *PartyDetail) GetDeviceGrants() []*DeviceGrant {
+	if x != nil {
+		return x.DeviceGrants
+	}
+	return nil
+}
+
+type DeviceGrant struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Device        string                 `protobuf:"bytes,1,opt,name=device,proto3" json:"device,omitempty"`
+	Grant         *Grant                 `protobuf:"bytes,2,opt,name=grant,proto3" json:"grant,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DeviceGrant) Reset() {
+	*x = DeviceGrant{}
+	mi := &file_people_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DeviceGrant) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DeviceGrant) ProtoMessage() {}
+
+func (x *DeviceGrant) ProtoReflect() protoreflect.Message {
+	mi := &file_people_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DeviceGrant.ProtoReflect.Descriptor instead.
+func (*DeviceGrant) Descriptor() ([]byte, []int) {
+	return file_people_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *DeviceGrant) GetDevice() string {
+	if x != nil {
+		return x.Device
+	}
+	return ""
+}
+
+func (x *DeviceGrant) GetGrant() *Grant {
+	if x != nil {
+		return x.Grant
+	}
+	return nil
+}
+
 // Lapse ends the grants whose time has come, and forgets those of some nodes that have stayed away.
 type Lapse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -797,7 +857,7 @@ type Lapse struct {
 
 func (x *Lapse) Reset() {
 	*x = Lapse{}
-	mi := &file_people_proto_msgTypes[8]
+	mi := &file_people_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -809,7 +869,7 @@ func (x *Lapse) String() string {
 func (*Lapse) ProtoMessage() {}
 
 func (x *Lapse) ProtoReflect() protoreflect.Message {
-	mi := &file_people_proto_msgTypes[8]
+	mi := &file_people_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -822,7 +882,7 @@ func (x *Lapse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lapse.ProtoReflect.Descriptor instead.
 func (*Lapse) Descriptor() ([]byte, []int) {
-	return file_people_proto_rawDescGZIP(), []int{8}
+	return file_people_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Lapse) GetNodes() []string {
@@ -915,11 +975,15 @@ const file_people_proto_rawDesc = "" +
 	"\x02of\x18\x03 \x01(\v2\f.vouch.PartyR\x02of\"P\n" +
 	"\tPartyList\x12&\n" +
 	"\aparties\x18\x01 \x03(\v2\f.vouch.PartyR\aparties\x12\x1b\n" +
-	"\tnext_page\x18\x02 \x01(\fR\bnextPage\"\x80\x01\n" +
+	"\tnext_page\x18\x02 \x01(\fR\bnextPage\"\xb9\x01\n" +
 	"\vPartyDetail\x12\"\n" +
 	"\x05party\x18\x01 \x01(\v2\f.vouch.PartyR\x05party\x12$\n" +
 	"\x06grants\x18\x02 \x03(\v2\f.vouch.GrantR\x06grants\x12'\n" +
-	"\adevices\x18\x03 \x03(\v2\r.vouch.DeviceR\adevices\"\x1d\n" +
+	"\adevices\x18\x03 \x03(\v2\r.vouch.DeviceR\adevices\x127\n" +
+	"\rdevice_grants\x18\x04 \x03(\v2\x12.vouch.DeviceGrantR\fdeviceGrants\"I\n" +
+	"\vDeviceGrant\x12\x16\n" +
+	"\x06device\x18\x01 \x01(\tR\x06device\x12\"\n" +
+	"\x05grant\x18\x02 \x01(\v2\f.vouch.GrantR\x05grant\"\x1d\n" +
 	"\x05Lapse\x12\x14\n" +
 	"\x05nodes\x18\x01 \x03(\tR\x05nodesB\x15Z\x13vouch/internal/wireb\x06proto3"
 
@@ -936,7 +1000,7 @@ func file_people_proto_rawDescGZIP() []byte {
 }
 
 var file_people_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_people_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_people_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_people_proto_goTypes = []any{
 	(Party_Kind)(0),        // 0: vouch.Party.Kind
 	(AccessStep_Verb)(0),   // 1: vouch.AccessStep.Verb
@@ -948,10 +1012,11 @@ var file_people_proto_goTypes = []any{
 	(*PartiesRequest)(nil), // 7: vouch.PartiesRequest
 	(*PartyList)(nil),      // 8: vouch.PartyList
 	(*PartyDetail)(nil),    // 9: vouch.PartyDetail
-	(*Lapse)(nil),          // 10: vouch.Lapse
-	(*ListRequest)(nil),    // 11: vouch.ListRequest
-	(*Grant)(nil),          // 12: vouch.Grant
-	(*Device)(nil),         // 13: vouch.Device
+	(*DeviceGrant)(nil),    // 10: vouch.DeviceGrant
+	(*Lapse)(nil),          // 11: vouch.Lapse
+	(*ListRequest)(nil),    // 12: vouch.ListRequest
+	(*Grant)(nil),          // 13: vouch.Grant
+	(*Device)(nil),         // 14: vouch.Device
 }
 var file_people_proto_depIdxs = []int32{
 	0,  // 0: vouch.Party.kind:type_name -> vouch.Party.Kind
@@ -961,18 +1026,20 @@ var file_people_proto_depIdxs = []int32{
 	2,  // 4: vouch.AccessStep.party:type_name -> vouch.Party
 	2,  // 5: vouch.AccessStep.group:type_name -> vouch.Party
 	3,  // 6: vouch.AccessStep.token:type_name -> vouch.FarmToken
-	11, // 7: vouch.PartiesRequest.list:type_name -> vouch.ListRequest
+	12, // 7: vouch.PartiesRequest.list:type_name -> vouch.ListRequest
 	0,  // 8: vouch.PartiesRequest.kind:type_name -> vouch.Party.Kind
 	2,  // 9: vouch.PartiesRequest.of:type_name -> vouch.Party
 	2,  // 10: vouch.PartyList.parties:type_name -> vouch.Party
 	2,  // 11: vouch.PartyDetail.party:type_name -> vouch.Party
-	12, // 12: vouch.PartyDetail.grants:type_name -> vouch.Grant
-	13, // 13: vouch.PartyDetail.devices:type_name -> vouch.Device
-	14, // [14:14] is the sub-list for method output_type
-	14, // [14:14] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	13, // 12: vouch.PartyDetail.grants:type_name -> vouch.Grant
+	14, // 13: vouch.PartyDetail.devices:type_name -> vouch.Device
+	10, // 14: vouch.PartyDetail.device_grants:type_name -> vouch.DeviceGrant
+	13, // 15: vouch.DeviceGrant.grant:type_name -> vouch.Grant
+	16, // [16:16] is the sub-list for method output_type
+	16, // [16:16] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_people_proto_init() }
@@ -987,7 +1054,7 @@ func file_people_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_people_proto_rawDesc), len(file_people_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   9,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

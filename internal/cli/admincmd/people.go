@@ -103,6 +103,7 @@ type holding struct {
 	Permission string     `json:"permission,omitempty"`
 	Until      *time.Time `json:"until,omitempty"`
 	Through    string     `json:"through,omitempty"` // A group.
+	Device     string     `json:"device,omitempty"`  // The one that alone has the folder.
 }
 
 func showCommand(kind wire.Party_Kind, short string) *cobra.Command {
@@ -130,11 +131,11 @@ func showCommand(kind wire.Party_Kind, short string) *cobra.Command {
 			rows = append(rows, holding{Kind: "group", Name: group.Name})
 		}
 		for _, g := range party.Grants {
-			rows = append(rows, holding{Kind: "folder", Name: g.Folder.Name, Permission: strings.ToLower(g.Permission.String()), Until: timeIfSet(g.UntilNs), Through: g.Through})
+			rows = append(rows, holding{Kind: "folder", Name: g.Folder.Name, Permission: strings.ToLower(g.Permission.String()), Until: timeIfSet(g.UntilNs), Through: g.Through, Device: g.Device})
 		}
 		return cliutil.PrintList(cmd.OutOrStdout(), *asJSON, rows, []string{"KIND", "NAME", "STATE", "UNTIL", "THROUGH"},
 			func(h holding) []string {
-				return []string{h.Kind, h.Name, h.State + h.Permission, localTime(h.Until), h.Through}
+				return []string{h.Kind, h.Name, h.State + h.Permission, localTime(h.Until), h.Through + h.Device}
 			})
 	})
 }

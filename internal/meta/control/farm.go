@@ -131,7 +131,7 @@ func (m *machine) enrolNode(token *wire.FarmToken, request *wire.CertificateRequ
 		lastDecision(m.tx, &wire.Restriction{Device: name, Kind: wire.Restriction_REVOCATION, Key: request.PublicKey}) != nil:
 		return rpc.Errorf(rpc.Denied, "the device %s is revoked", name)
 	case old != nil && bytes.Equal(old.PublicKey, request.PublicKey):
-		return nil // Its reply was lost, or it enrols at each start.
+		return m.enrolAgain(token, old) // Its reply was lost, or it enrols at each start.
 	case old != nil:
 		return rpc.Errorf(rpc.Denied, "the device %s is already enrolled, with another key", name)
 	}
@@ -139,20 +139,45 @@ func (m *machine) enrolNode(token *wire.FarmToken, request *wire.CertificateRequ
 	e.replaceDevice(nil, device)
 	e.write()
 	e.link(name, granteeOf(wire.Party_GROUP, token.GroupId), true)
-	m.tx.Set(nodesKey(token.Name).Raw([]byte(name)), number(uint64(m.command.TimeNs)))
+	e.joinFarm(name, token)
+	return nil
+}
+
+// enrolAgain lists a node under each token that it has shown, so that revoking the nodes of any reaches it. Its disk has one group's files.
+func (m *machine) enrolAgain(token *wire.FarmToken, node *wire.Device) error {
+	if m.command.Format < formats.Leavers || isNodeOf(m.tx, token.Name, node.Name) {
+		return nil
+	} else if loadToken(m.tx, node.FarmToken).GetGroupId() != token.GroupId {
+		return rpc.Errorf(rpc.Denied, "this is the device %s, which is not of the token %s's group: choose another --state", node.Name, token.Name)
+	}
+	m.newEdit().joinFarm(node.Name, token)
+	return nil
+}
+
+func isNodeOf(r kv.Reader, token, name string) bool {
+	return kv.Get(r, nodesKey(token).Raw([]byte(name))) != nil
+}
+
+func (e *edit) joinFarm(name string, token *wire.FarmToken) {
+	e.tx.Set(nodesKey(token.Name).Raw([]byte(name)), number(uint64(e.command.TimeNs)))
 	token.Nodes++
 	e.saveToken(token)
 	e.actions = []string{fmt.Sprintf("enrol device %s with token %s", name, token.Name)}
 	e.finishAs(name)
-	return nil
 }
 
 // leaveFarm comes before a device's record is replaced or deleted.
 func (e *edit) leaveFarm(name string) {
-	if token := loadToken(e.tx, loadDevice(e.tx, name).GetFarmToken()); token != nil {
-		e.tx.Delete(nodesKey(token.Name).Raw([]byte(name)))
-		token.Nodes--
-		e.saveToken(token)
+	if loadDevice(e.tx, name).GetFarmToken() == "" {
+		return
+	}
+	for _, shown := range namesUnder(e.tx, kv.Table(farmTokenTag)) {
+		if isNodeOf(e.tx, shown, name) {
+			token := loadToken(e.tx, shown)
+			e.tx.Delete(nodesKey(shown).Raw([]byte(name)))
+			token.Nodes--
+			e.saveToken(token)
+		}
 	}
 }
 
@@ -174,7 +199,7 @@ func staysAway(r kv.Reader, name string, nowNs int64) bool {
 func AbsentNodes(r kv.Reader, now time.Time) (absent []string, err error) {
 	defer kv.Catch(&err)
 	kv.Scan(r, kv.Table(nodeTag), kv.Table(nodeTag).End(), func(key, _ []byte) bool {
-		if _, name, _ := bytes.Cut(key, []byte{0}); staysAway(r, string(name), now.UnixNano()) {
+		if _, name, _ := bytes.Cut(key, []byte{0}); staysAway(r, string(name), now.UnixNano()) && !slices.Contains(absent, string(name)) {
 			absent = append(absent, string(name))
 		}
 		return len(absent) < lapsesAtOnce

@@ -134,6 +134,11 @@ func Party(r kv.Reader, ref *wire.Party) (_ *wire.PartyDetail, err error) {
 		for _, name := range devicesOf(r, grantee(party)) {
 			device := loadDevice(r, name)
 			device.User, detail.Devices = party.Name, append(detail.Devices, device)
+			for _, grant := range grantsTo(r, name) {
+				if !device.Revoked {
+					detail.DeviceGrants = append(detail.DeviceGrants, &wire.DeviceGrant{Device: name, Grant: grant})
+				}
+			}
 		}
 	}
 	return detail, nil

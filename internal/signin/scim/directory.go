@@ -123,7 +123,8 @@ func (d directory) Create(r *http.Request, values scim.ResourceAttributes) (_ sc
 	}
 	var members regrouping
 	members.set(valuesIn(values["members"]), true)
-	if err := d.regroup(r.Context(), made.Party, members); err != nil {
+	_, joining, _ := d.stepsOf(r.Context(), made.Party, members) // Only emptying can fail.
+	if err := d.regroup(r.Context(), joining); err != nil {
 		return scim.Resource{}, err
 	}
 	return d.describe(r, made.Party)
@@ -163,29 +164,35 @@ func (d directory) Patch(r *http.Request, id string, operations []scim.PatchOper
 	return d.read(r, old.Party)
 }
 
-// update deals with leavers first and by themselves, so that a name which is refused cannot keep them in.
+// update takes access away first and gives it last, so that a name which is refused neither keeps anyone in nor lets anyone in.
 // It enables only when the provider changes its mind, and so does not undo an administrator's `user disable`.
 func (d directory) update(ctx context.Context, old *wire.Party, values map[string]any, members regrouping) error {
-	if err := d.regroup(ctx, old, members); err != nil {
+	leaving, joining, err := d.stepsOf(ctx, old, members)
+	if err != nil {
+		return err
+	} else if err := d.regroup(ctx, leaving); err != nil {
 		return err
 	}
-	stored := d.valuesOf(old)
+	stored, ref := d.valuesOf(old), partyWith(d.kind, idOf(old))
 	if values["active"] == nil && stored["active"] != nil {
 		values["active"] = stored["active"]
 	}
-	if leaves := values["active"] == false; leaves && (!old.Disabled || stored["active"] != false) || values["active"] == true && stored["active"] == false {
-		step := &wire.AccessStep{Verb: wire.AccessStep_ENABLE, Party: partyWith(d.kind, idOf(old))}
-		if stored["active"] = !leaves; leaves {
-			step.Verb = wire.AccessStep_DISABLE
-		}
-		if err := d.admin.ChangeAccess(ctx, step, &wire.AccessStep{Verb: wire.AccessStep_UPDATE, Party: d.partyOf(old.Id, stored)}); err != nil {
+	if values["active"] == false && (!old.Disabled || stored["active"] != false) {
+		stored["active"] = false
+		if err := d.admin.ChangeAccess(ctx, &wire.AccessStep{Verb: wire.AccessStep_DISABLE, Party: ref}, &wire.AccessStep{Verb: wire.AccessStep_UPDATE, Party: d.partyOf(old.Id, stored)}); err != nil {
 			return err
 		}
 	}
 	if party := d.partyOf(old.Id, values); !proto.Equal(party, d.partyOf(old.Id, stored)) {
-		return d.admin.ChangeAccess(ctx, &wire.AccessStep{Verb: wire.AccessStep_UPDATE, Party: party})
+		var steps []*wire.AccessStep
+		if values["active"] == true && stored["active"] == false {
+			steps = append(steps, &wire.AccessStep{Verb: wire.AccessStep_ENABLE, Party: ref})
+		}
+		if err := d.admin.ChangeAccess(ctx, append(steps, &wire.AccessStep{Verb: wire.AccessStep_UPDATE, Party: party})...); err != nil {
+			return err
+		}
 	}
-	return nil
+	return d.regroup(ctx, joining)
 }
 
 func (d directory) Delete(r *http.Request, id string) (err error) {
@@ -223,6 +230,7 @@ func (d directory) candidates(ctx context.Context, asked scim.ListRequestParams)
 	var ref *wire.Party
 	expression := asked.FilterValidator.GetFilter()
 	unescape(expression)
+	byElement(expression)
 	if name, found := equalTo(expression, d.key); found {
 		ref = &wire.Party{Kind: d.kind, Name: name}
 	} else if id, found := equalTo(expression, "id"); found {

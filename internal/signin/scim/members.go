@@ -59,13 +59,13 @@ func idsIn(expression filter.Expression) []string {
 	return nil
 }
 
-// regroup may stop half-way in an outage. The provider then repeats its request, which is harmless.
-func (d directory) regroup(ctx context.Context, group *wire.Party, g regrouping) error {
+// stepsOf returns the steps that take access away apart from those that give it.
+func (d directory) stepsOf(ctx context.Context, group *wire.Party, g regrouping) (leaving, joining []*wire.AccessStep, _ error) {
 	group = &wire.Party{Kind: wire.Party_GROUP, Id: group.Id}
 	if g.emptying {
 		members, err := d.admin.Parties(ctx, &wire.PartiesRequest{Of: group})
 		if err != nil {
-			return err
+			return nil, nil, err
 		}
 		for _, member := range members {
 			if id := idOf(member); g.isIn[id] {
@@ -75,7 +75,6 @@ func (d directory) regroup(ctx context.Context, group *wire.Party, g regrouping)
 			}
 		}
 	}
-	var leaving, joining []*wire.AccessStep
 	for _, id := range slices.Sorted(maps.Keys(g.isIn)) {
 		if user := partyWith(wire.Party_USER, id); user.Id != 0 && g.isIn[id] {
 			joining = append(joining, &wire.AccessStep{Verb: wire.AccessStep_JOIN, Party: user, Group: group})
@@ -83,7 +82,12 @@ func (d directory) regroup(ctx context.Context, group *wire.Party, g regrouping)
 			leaving = append(leaving, &wire.AccessStep{Verb: wire.AccessStep_LEAVE, Party: user, Group: group})
 		}
 	}
-	for steps := range slices.Chunk(append(leaving, joining...), stepsAtOnce) {
+	return leaving, joining, nil
+}
+
+// regroup may stop half-way in an outage. The provider then repeats its request, which is harmless.
+func (d directory) regroup(ctx context.Context, all []*wire.AccessStep) error {
+	for steps := range slices.Chunk(all, stepsAtOnce) {
 		if err := d.forThoseWhoExist(ctx, steps); err != nil {
 			return err
 		}

@@ -170,3 +170,20 @@ func unescape(expression filter.Expression) {
 		unescape(e.Right)
 	}
 }
+
+// byElement rewrites `members eq X` and `members.value eq X` as `members[value eq X]`, the only form that the library evaluates. Operands change in place.
+func byElement(expression filter.Expression) filter.Expression {
+	switch e := expression.(type) {
+	case *filter.LogicalExpression:
+		e.Left, e.Right = byElement(e.Left), byElement(e.Right)
+	case *filter.NotExpression:
+		e.Expression = byElement(e.Expression)
+	case *filter.AttributeExpression:
+		if list := e.AttributePath; strings.EqualFold(list.AttributeName, "members") || strings.EqualFold(list.AttributeName, "emails") {
+			e.AttributePath = filter.AttributePath{AttributeName: cmp.Or(list.SubAttributeName(), "value")}
+			list.SubAttribute = nil
+			return &filter.ValuePath{AttributePath: list, ValueFilter: e}
+		}
+	}
+	return expression
+}
