@@ -88,6 +88,32 @@ func TestACommitThatIsOutIsWithdrawnOnceItsFileStays(t *testing.T) {
 	}
 }
 
+func TestWhatIsDroppedWithAStoppedFileIsInQuarantine(t *testing.T) {
+	for name, keep := range map[string]func(*member){
+		"its directory is moved": func(a *member) { a.rename("plans", "private/plans") },
+		"its copy was edited": func(a *member) {
+			a.write("copy", "secret")
+			a.write("copy", "edited")
+			a.write(rulesName, rulesText+"\ncopy\n")
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			inBubble(t, func(t *testing.T, s *servers) {
+				a, b := withSecrets(s)
+				a.disconnect()
+				a.mkdir("plans")
+				a.write("plans/draft", "secret")
+				a.remove("plans/draft")
+				time.Sleep(time.Minute)
+				keep(a)
+				a.connect()
+				requireNoLeak(a, b)
+				require.Equal(t, []string{"secret"}, a.quarantined())
+			})
+		})
+	}
+}
+
 func TestARuleLosesNoSaveOfADeletedFileThatItDoesNotMatch(t *testing.T) {
 	for name, work := range map[string]func(*member){
 		"it once had a matching name": func(a *member) {

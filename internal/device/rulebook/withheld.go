@@ -2,7 +2,6 @@ package rulebook
 
 import (
 	"cmp"
-	"maps"
 	"slices"
 
 	"vouch/internal/clock"
@@ -22,6 +21,11 @@ import (
 type traces struct {
 	ids  map[uint64]bool
 	sums map[seen.Sum]bool
+	here map[seen.Sum]bool // What a file or the quarantine has now.
+}
+
+func newTraces() *traces {
+	return &traces{map[uint64]bool{}, map[seen.Sum]bool{}, map[seen.Sum]bool{}}
 }
 
 func (t traces) note(content *wire.Content) {
@@ -34,7 +38,7 @@ func (t traces) note(content *wire.Content) {
 func (b *Book) KeepBack(e tree.File) {
 	own := b.folders[e.Folder]
 	if own.kept == nil {
-		own.kept = &traces{map[uint64]bool{}, map[seen.Sum]bool{}}
+		own.kept = newTraces()
 		b.core.Spawn(func() { // One search of the queue serves a burst of moves.
 			clock.Sleep(b.core.Context(), timings.Temporary)
 			b.core.Locked(b.Sift)
@@ -42,6 +46,7 @@ func (b *Book) KeepBack(e tree.File) {
 	}
 	own.kept.ids[e.ID], own.kept.ids[e.Ino()] = true, true
 	own.kept.note(e.Saved.GetContent())
+	own.kept.here[entry.SumOf(e.Saved.GetContent())] = true
 	for _, o := range b.core.OpsOf(e.Key) {
 		own.kept.note(o.Op.Content)
 	}
@@ -99,7 +104,7 @@ func (b *Book) Sift() {
 func (b *Book) sift(f *tree.Folder) {
 	delete(b.unsifted, f)
 	own, living := b.folders[f], map[uint64]bool{}
-	kept := cmp.Or(own.kept, &traces{map[uint64]bool{}, map[seen.Sum]bool{}})
+	kept := cmp.Or(own.kept, newTraces())
 	own.kept = nil
 	for _, id := range tree.LastParts(b.index, b.tables.Late.In(f, lateWithheld)) {
 		if k := f.Key(id); !b.withhold(k) {
@@ -129,16 +134,12 @@ func (b *Book) dropDeleted(f *tree.Folder, kept traces) {
 			deletions = append(deletions, o)
 		}
 	}
-	stillHere := maps.Clone(kept.sums)
 	for _, deletion := range slices.Backward(deletions) {
 		ops := b.core.OpsOf(deletion.Key())
-		isKept := kept.ids[deletion.Entry] || kept.ids[deletion.Op.Place.GetDirectory()]
-		if isKept || slices.ContainsFunc(ops, func(o tree.Op) bool { return kept.sums[entry.SumOf(o.Op.Content)] }) {
+		if kept.ids[deletion.Entry] || kept.ids[deletion.Op.Place.GetDirectory()] || slices.ContainsFunc(ops, func(o tree.Op) bool { return kept.sums[entry.SumOf(o.Op.Content)] }) {
 			kept.ids[deletion.Entry] = true
 			for _, o := range ops {
-				if kept.note(o.Op.Content); !isKept && o.Bytes != nil && o.Op.Content.GetSize() > 0 && !stillHere[entry.SumOf(o.Op.Content)] {
-					b.core.Quarantine(o, tree.PathOfOp(b.core, o), droppedReason)
-				}
+				kept.note(o.Op.Content)
 			}
 		}
 	}
@@ -150,6 +151,10 @@ func (b *Book) dropDeleted(f *tree.Folder, kept traces) {
 		}
 		for _, o := range ops[:len(ops)-1] {
 			named[o.Op.Place.GetDirectory()]--
+			if sum := entry.SumOf(o.Op.Content); o.Bytes != nil && o.Op.Content.GetSize() > 0 && !kept.here[sum] {
+				kept.here[sum] = true
+				b.core.Quarantine(o, tree.PathOfOp(b.core, o), droppedReason)
+			}
 		}
 		b.core.LeaveOnlyDeletion(deletion.Key())
 	}
