@@ -169,13 +169,15 @@ func (c *Core) freeFolderName(name string) {
 }
 
 func (c *Core) renameFolder(f *folder, name string) {
-	c.cfg.Kernel.InvalidateName(Root, f.Name)
+	if n := c.byEntry[f.root()]; n != nil {
+		c.cfg.Kernel.DirectoryMoved(n.id, Root, f.Name)
+	}
 	c.mirror.Renamed(f.shared(), f.Name)
 	f.Name = name
 	c.quarantine.NameFolder(f.Id, name)
 	c.cfg.Kernel.InvalidateName(Root, name)
 	c.cfg.Kernel.InvalidateNode(Root)
-	c.noteRelocated(c.get(f.root()), nil)
+	c.stampInode(c.get(f.root()))
 }
 
 // addFolder rebuilds a folder that is on the disk already, since a lost index may have known it.

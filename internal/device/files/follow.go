@@ -158,7 +158,11 @@ func (c *Core) relocate(e *file, place *wire.Place) {
 	if e.isDir() {
 		c.keepPaths(e)
 	}
-	c.invalidate(e, e.Place)
+	if e.isDir() && c.byEntry[e.key] != nil && e.Place != nil {
+		c.touchFor(c.parent(e), e.Remote)
+	} else {
+		c.invalidate(e, e.Place)
+	}
 	c.invalidate(e, place)
 	c.noteRelocated(e, e.Place)
 	c.noteSynced(e.folder, e.Place)

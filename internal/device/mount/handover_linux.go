@@ -83,8 +83,10 @@ func (m *Mount) takeOver() bool {
 		if m.legacy.lost[f.Handle] {
 			m.known.Lose(f.Handle)
 		}
-		if !m.known.Seamless { // Its pages may hold writes that the crash undid.
-			m.InvalidateNode(f.Node)
+	}
+	for _, n := range m.legacy.names {
+		if !m.known.Seamless && !n.IsDir { // Its pages may hold writes that the crash undid.
+			m.InvalidateNode(n.Node)
 		}
 	}
 	m.known.Seamless, m.known.Patience = false, 0

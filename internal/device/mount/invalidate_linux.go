@@ -23,7 +23,7 @@ type invalidator struct {
 	queued  map[notice]struct{}
 	sending map[notice]struct{} // Taken from the queue, and perhaps not yet heard.
 	waiting map[notice]int      // Sent, but waiting for pages that are being read.
-	moves   []move
+	moves   []vfs.Node          // Directories that have a new path.
 	drained []func()
 	heardAt *atomic.Uint64 // Gets the time at which the kernel has heard the queue.
 	expectations
@@ -40,12 +40,6 @@ type notice struct {
 	name string
 	long bool // It has many pages to drop, and nobody needs to wait for that.
 	mild bool // The kernel keeps the node's pages, or the name until it is next used.
-}
-
-// move is a directory that has a new path.
-type move struct {
-	directory vfs.Node
-	from      notice
 }
 
 func newInvalidator() *invalidator {
@@ -73,9 +67,13 @@ func (v *invalidator) InvalidateAttributes(node vfs.Node) { v.add(notice{node: n
 
 // DirectoryMoved implements vfs.Kernel.
 func (v *invalidator) DirectoryMoved(directory, from vfs.Node, name string) {
+	if from != 0 {
+		v.add(notice{node: from, name: name, mild: true})
+		v.add(notice{node: from})
+	}
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	v.moves = append(v.moves, move{directory, notice{node: from, name: name}})
+	v.moves = append(v.moves, directory)
 	v.signal()
 }
 
@@ -118,9 +116,12 @@ func (v *invalidator) renamed(a, b notice) {
 func (v *invalidator) onItsWay(n notice) bool {
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	_, queued := v.queued[n]
-	_, sending := v.sending[n]
-	return queued || sending || v.waiting[n] > 0
+	has := func(n notice) bool {
+		_, queued := v.queued[n]
+		_, sending := v.sending[n]
+		return queued || sending || v.waiting[n] > 0
+	}
+	return has(n) || n.name != "" && has(notice{node: n.node, name: n.name, mild: true})
 }
 
 func (v *invalidator) signal() {
@@ -146,10 +147,6 @@ func (v *invalidator) sendNotices(l *loop, paths *walker) {
 		v.sending, v.moves = v.queued, nil
 		v.queue, v.queued, v.drained, v.heardAt = nil, map[notice]struct{}{}, nil, new(atomic.Uint64)
 		v.mu.Unlock()
-		left := map[notice]bool{} // A working directory whose name is dropped has no path until it is found again.
-		for _, m := range moves {
-			left[m.from] = true
-		}
 		// A name's notice waits out a listing in progress, which would otherwise be cached after its directory's.
 		var nodes []notice
 		for _, n := range queue {
@@ -157,7 +154,6 @@ func (v *invalidator) sendNotices(l *loop, paths *walker) {
 			case n.long:
 				v.sendAside(l, n)
 			case n.name != "":
-				n.mild = left[n]
 				l.send(n.encode())
 			default:
 				nodes = append(nodes, n)
@@ -167,8 +163,8 @@ func (v *invalidator) sendNotices(l *loop, paths *walker) {
 		for _, n := range nodes {
 			v.sendPastReads(l, n)
 		}
-		for _, m := range moves {
-			paths.visit(m.directory)
+		for _, directory := range moves {
+			paths.visit(directory)
 		}
 		v.mu.Lock()
 		v.sending = nil

@@ -29,7 +29,7 @@ const (
 
 // From linux/fuse.h.
 const (
-	opForget, opRelease, opFlush, opSetlk, opSetlkw, opInterrupt, opBatchForget = 2, 18, 25, 32, 33, 36, 42
+	opLookup, opForget, opRelease, opFlush, opSetlk, opSetlkw, opInterrupt, opBatchForget = 1, 2, 18, 25, 32, 33, 36, 42
 
 	notifyResend = 7
 	// ResendingVersion of the protocol, in Linux 6.9, is the first to give back the requests that a client left unanswered.
@@ -201,6 +201,10 @@ func (k *keeper) refuse(request unsafe.Pointer) {
 	switch header.Opcode {
 	case opForget, opBatchForget, opInterrupt:
 		return
+	case opLookup:
+		if k.confirm(header) {
+			return
+		}
 	case opRelease:
 		handle := (*fuse.ReleaseIn)(request).Fh &^ HandleMarks
 		k.unlock(func(b Bequest) bool { return b.Handle == handle })
@@ -219,6 +223,25 @@ func (k *keeper) refuse(request unsafe.Pointer) {
 	}
 	k.known.Seamless = k.known.Seamless && errno == 0
 	_ = send(header.Unique, -int32(errno)) // Or its program has given up.
+}
+
+// confirm answers the lookup of a name that the kernel has. An error would have it unmount what is mounted there, and bare the folder's own.
+func (k *keeper) confirm(in *fuse.InHeader) bool {
+	n, found := k.known.Lookup(vfs.Node(in.NodeId), unix.ByteSliceToString(k.request[unsafe.Sizeof(*in):in.Length]))
+	if !found {
+		return false
+	}
+	var reply struct {
+		fuse.OutHeader
+		fuse.EntryOut // It is valid for no time, so any use of the node is refused.
+	}
+	reply.Length, reply.Unique, reply.NodeId = uint32(unsafe.Sizeof(reply)), in.Unique, uint64(n.Node)
+	reply.Attr = fuse.Attr{Ino: n.Stamp.Inode, Size: uint64(n.Stamp.Size), Mode: unix.S_IFREG, Nlink: 1}
+	if k.known.Seamless = false; n.IsDir {
+		reply.Mode = unix.S_IFDIR
+	}
+	_, _ = unix.Write(deviceFD, unsafe.Slice((*byte)(unsafe.Pointer(&reply)), reply.Length)) // Or its program has given up.
+	return true
 }
 
 // OwnerOf returns whose lock a request concerns.

@@ -34,7 +34,8 @@ type Kernel interface {
 	InvalidateNode(node Node)
 	// InvalidateAttributes says that nothing but attributes changed.
 	InvalidateAttributes(node Node)
-	// DirectoryMoved says that a directory has a new path. from is zero, or has had InvalidateName for the old name.
+	// DirectoryMoved says that a directory has a new path. from is zero, or has lost the name.
+	// InvalidateName would unmount all that is mounted beneath it, and leave a working directory there with no path.
 	DirectoryMoved(directory, from Node, name string)
 	// DropPages says that a large file is about to lose its name.
 	DropPages(node Node)

@@ -136,6 +136,20 @@ func (l *Ledger) add(r record, name string) (s slot, stored bool) {
 	return s, stored
 }
 
+// Lookup returns the newest node that the kernel has by a name, and adds to its lookups.
+func (l *Ledger) Lookup(directory vfs.Node, name string) (_ Name, found bool) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	newest := new(record)
+	for _, s := range l.names {
+		if r := l.at(s); r.parent == uint64(directory) && r.number > newest.number && string(r.name()) == name {
+			newest = r
+		}
+	}
+	newest.count++
+	return Name{vfs.Node(newest.number), directory, name, newest.stamp, newest.kind == directoryName, newest.count}, newest.kind != free
+}
+
 // Shown notes a node's latest attributes.
 func (l *Ledger) Shown(attr vfs.Attr) {
 	l.withName(attr.Node, func(r *record) { r.stamp = attr.Stamp() })

@@ -23,8 +23,8 @@ func mayGoOn(files []File, seamless bool) (kept []File) {
 	return kept
 }
 
-// Revive gives a new core the directories and open files that the kernel still has, under their old numbers,
-// and returns the open files that are lost. Any other node is stale, and the kernel looks its name up again.
+// Revive gives a new core the directories and unchanged files that the kernel still has, under their old numbers,
+// and returns the open files that are lost. Any other node is stale, and the kernel unmounts what is mounted on it.
 func Revive(core vfs.Heir, names []Name, files []File, seamless bool) (lost map[vfs.Handle]bool) {
 	byNode := make(map[vfs.Node]*Name, len(names))
 	for i := range names {
@@ -43,11 +43,6 @@ func Revive(core vfs.Heir, names []Name, files []File, seamless bool) (lost map[
 		}
 		return lives[node]
 	}
-	for _, n := range names {
-		if n.IsDir {
-			revive(n.Node)
-		}
-	}
 	lost = map[vfs.Handle]bool{}
 	for _, f := range files {
 		lost[f.Handle] = true
@@ -55,6 +50,15 @@ func Revive(core vfs.Heir, names []Name, files []File, seamless bool) (lost map[
 	for _, f := range mayGoOn(files, seamless) {
 		if revive(f.Node) && core.Reopen(f.Handle, f.Node, f.Opener, f.Flags&^(os.O_CREATE|os.O_EXCL|os.O_TRUNC)) == nil {
 			delete(lost, f.Handle)
+		}
+	}
+	hasLost := map[vfs.Node]bool{}
+	for _, f := range files {
+		hasLost[f.Node] = hasLost[f.Node] || lost[f.Handle]
+	}
+	for _, n := range names {
+		if n.IsDir || !hasLost[n.Node] {
+			revive(n.Node)
 		}
 	}
 	return lost
