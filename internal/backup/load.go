@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"iter"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -92,6 +93,13 @@ func (a *Archive) Load(ctx context.Context, m *Manifest, cluster Cluster, foundi
 		r := &reader{store: s}
 		err = eachBatch(ctx, r.blocksSince(m.Groups[s.group], Group{}), func(ctx context.Context, keys []wire.BlockKey) error {
 			return persist(ctx, func() error {
+				// An earlier load may have repeated a purge, whose bytes must not come back.
+				ended, err := ask(ctx, func(ctx context.Context) ([]wire.BlockKey, error) {
+					return cluster.Meta.Unreferenced(ctx, s.group, keys)
+				})
+				if keys = slices.DeleteFunc(keys, func(key wire.BlockKey) bool { return slices.Contains(ended, key) }); err != nil || len(keys) == 0 {
+					return err
+				}
 				lacking, err := s.loadBlocks(ctx, cluster, keys, epoch, progress)
 				gaps.Add(lacking)
 				return err

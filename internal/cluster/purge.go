@@ -9,7 +9,6 @@ import (
 	"maps"
 	"path"
 	"slices"
-	"strconv"
 	"strings"
 	"time"
 
@@ -30,6 +29,7 @@ type Purged struct {
 	Elsewhere      []string `json:"elsewhere"`   // Those of other folders that have or had the content of one of its revisions.
 	Unsearched     bool     `json:"unsearched"`  // There may be more of those.
 	ConflictCopies []string `json:"conflict_copies"`
+	Untold         []string `json:"untold"` // Devices that are known to have had it, and no longer have the folder.
 	Backups        []string `json:"backups"`
 }
 
@@ -41,11 +41,13 @@ type Purge struct {
 	blocks   map[wire.Hash]bool
 	outlines map[uint64][]uint64
 	contents decisions.Contents
+	seqs     map[uint64]bool
+	sinceNs  int64
 }
 
 // PlanPurge changes nothing.
 func (a *Admin) PlanPurge(ctx context.Context, folder *wire.Folder, within string) (*Purge, error) {
-	p := &Purge{Purged: Purged{Path: folder.Name + "/" + within}, folder: folder, paths: map[uint64][][]byte{}, blocks: map[wire.Hash]bool{}, outlines: map[uint64][]uint64{}}
+	p := &Purge{Purged: Purged{Path: folder.Name + "/" + within}, folder: folder, paths: map[uint64][][]byte{}, blocks: map[wire.Hash]bool{}, outlines: map[uint64][]uint64{}, seqs: map[uint64]bool{}}
 	files, isDirectory := []uint64(nil), false
 	err := a.eachFound(ctx, folder.Id, within, func(r *wire.Revision, at []byte) {
 		if string(at) == within && r.Kind == wire.Kind_DIRECTORY {
@@ -60,13 +62,14 @@ func (a *Admin) PlanPurge(ctx context.Context, folder *wire.Folder, within strin
 	case len(files) == 0 && isDirectory:
 		return nil, fmt.Errorf("%q is a directory: name the files in it", p.Path)
 	case len(files) == 0:
-		return nil, fmt.Errorf("no file has the path %q, or had it when it was deleted", p.Path)
+		return nil, cmp.Or(a.logInterruptedPurges(ctx, folder), fmt.Errorf("no file has the path %q, or had it when it was deleted", p.Path))
 	}
 	for _, file := range files {
 		if err := a.eachRevision(ctx, &wire.HistoryRequest{Folder: folder.Id, File: file}, func(r *wire.Revision, at []byte) {
 			earlier := slices.DeleteFunc(p.paths[file], func(other []byte) bool { return bytes.Equal(other, at) })
 			p.paths[file] = append(earlier[max(0, len(earlier)+1-maxPurgedPaths):], at)
 			p.contents.Add(r)
+			p.seqs[r.Seq], p.sinceNs = true, min(cmp.Or(p.sinceNs, r.TimeNs), r.TimeNs)
 			if p.Revisions++; r.Content != nil {
 				all := slices.Compact(append(p.outlines[file], wire.Outline(r.Content.Size, r.Attributes.GetMtimeNs())))
 				p.outlines[file] = all[max(0, len(all)-maxPurgedOutlines):]
@@ -83,7 +86,7 @@ func (a *Admin) PlanPurge(ctx context.Context, folder *wire.Folder, within strin
 
 // Purge removes the files and all their history. Their blocks go at the next collection.
 func (a *Admin) Purge(ctx context.Context, p *Purge) error {
-	order := &wire.Order{Folder: p.folder, Action: fmt.Sprintf("purge %.*s", longestError, strconv.Quote(p.Path))}
+	order := &wire.Order{Folder: p.folder, Action: purgeAction(p.Path)}
 	for file, paths := range p.paths {
 		purge := &wire.Purge{File: file, TimeNs: time.Now().UnixNano(), Outlines: p.outlines[file]}
 		for _, at := range paths {
@@ -101,7 +104,7 @@ func (a *Admin) Purge(ctx context.Context, p *Purge) error {
 		elsewhere[h.path] = true
 		p.contents.NoteCopy(order, h.folder, h.last, h.path)
 	}
-	p.Elsewhere, p.Unsearched = sortedNames(elsewhere), !whole
+	p.Elsewhere, p.Unsearched, p.Untold = sortedNames(elsewhere), !whole, a.formerHolders(ctx, p)
 	var unknown error
 	err := a.purge(ctx, order, a.Meta.Purge, func() string {
 		outcome := fmt.Sprintf(": %d revisions", p.Revisions)
@@ -120,6 +123,8 @@ func (a *Admin) Purge(ctx context.Context, p *Purge) error {
 // purge goes on past a file that cannot be removed, and then fails itself.
 func (a *Admin) purge(ctx context.Context, order *wire.Order, remove func(context.Context, *wire.PurgeCommand) error, outcome func() string) error {
 	return a.audited(ctx, order.Action, func() (string, error) {
+		ctx, cancel := outlast(ctx, outcomeTimeout) // So that no interruption comes between a purge and its logging.
+		defer cancel()
 		var left error
 		for _, purge := range order.Purges {
 			err := remove(ctx, &wire.PurgeCommand{Folder: order.Folder.Id, Purge: purge, Device: a.author()})

@@ -254,9 +254,16 @@ func (r *round) condemn(ctx context.Context, shard uint32, keys []wire.BlockKey)
 	if raised = r.floors[shard]; err != nil || len(garbage) == 0 || raised.epoch != 0 {
 		return garbage, raised, err
 	}
-	if raised.epoch, err = r.Meta.RaiseFloor(ctx, shard); err != nil {
-		return nil, raised, err
-	} else if raised.mark, err = r.Meta.Mark(ctx, shard); err != nil {
+	steps := 1
+	if r.erase != 0 { // No stamp may spare purged bytes.
+		steps += wire.MaxStampLead
+	}
+	for range steps {
+		if raised.epoch, err = r.Meta.RaiseFloor(ctx, shard); err != nil {
+			return nil, raised, err
+		}
+	}
+	if raised.mark, err = r.Meta.Mark(ctx, shard); err != nil {
 		return nil, raised, err
 	}
 	r.floors[shard] = raised

@@ -138,7 +138,7 @@ func (s *Server) commitInTurn(ctx context.Context, c *session, turn *series.Memb
 
 // lead is how far ahead of the floor a commit stamps its blocks, once collections have kept overtaking it.
 // That is safe, and only has the blocks wait for a later collection if the commit never comes.
-func lead(tries int) uint64 { return 1<<min(max(tries-1, 0), 6) - 1 }
+func lead(tries int) uint64 { return min(uint64(1)<<max(tries-1, 0)-1, wire.MaxStampLead) }
 
 // needs returns a test for the blocks that a commit names or patches, and does not bring.
 func needs(request *wire.CommitRequest, named map[wire.Hash]int) func(wire.Hash) bool {

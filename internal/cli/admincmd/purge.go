@@ -69,6 +69,8 @@ func describePurge(done cluster.Purged) string {
 		fmt.Fprintln(&text, "Not every other folder could be searched for copies. Take a backup now, since a restore of an earlier one would not bring them back.")
 	}
 	list("These conflict copies remain:", done.ConflictCopies)
+	fmt.Fprintln(&text, "A device that no longer has the folder keeps its copy until it has the folder again, or is wiped.")
+	list("Of those, these are known to have had it:", done.Untold)
 	fmt.Fprintln(&text, "Backups from before now may still have it. A restore purges it again.")
 	list("Backups have been made to:", done.Backups)
 	return text.String()

@@ -172,6 +172,8 @@ func (w *writer) run(op *wire.Op) *wire.Outcome {
 			w.tx.Set(w.queueKey().Raw(op.Id), present)
 		}
 		w.remember(op.Id, memo)
+	} else if w.format >= formats.BoundedPurges && op.Content != nil && w.wasPurged(subject{file: memo.File}) {
+		w.eraseAgain()
 	}
 	return &wire.Outcome{Op: op.Id, Result: memo.Result, File: memo.File, Revision: memo.Revision, Seq: memo.Seq, Reason: memo.Reason, WeighedDoubt: memo.WeighedDoubt}
 }

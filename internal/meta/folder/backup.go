@@ -15,6 +15,9 @@ import (
 // BlockKeys bounds the keys of the retained blocks. After its first byte, each is a wire.BlockKey.
 func BlockKeys() (lower, upper kv.Key) { return kv.Table(blockTag), kv.Table(blockTag).End() }
 
+// PurgeKeys bounds the keys of the purges. After its first byte, each is the ids of a folder and a file.
+func PurgeKeys() (lower, upper kv.Key) { return kv.Table(purgeTag), kv.Table(purgeTag).End() }
+
 // LogKeys bounds the keys of a folder's retained revisions. Each value is a wire.LogEntry.
 func LogKeys(folder uint64) (lower, upper kv.Key) {
 	log := view{id: folder}.table(logTag)

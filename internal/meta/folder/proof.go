@@ -27,7 +27,7 @@ func (v view) standingOf(position *wire.Cursor) wire.Proof_Standing {
 	switch memo := v.memo(position.GetRevision()); {
 	case position == nil:
 		return wire.Proof_FORGOTTEN
-	case v.continues(state, position), position.Seq < state.Expired.Seq && memo.GetSeq() == position.Seq:
+	case v.continues(state, position), position.Seq < state.Expired.Seq && (memo.GetSeq() == position.Seq || memo == nil && v.isFirstPurge(position.Revision)):
 		return wire.Proof_SHARED
 	case position.Seq < state.Expired.Seq && memo == nil && v.mayHaveForgotten(position.TimeNs):
 		return wire.Proof_FORGOTTEN

@@ -1,8 +1,10 @@
 package folder
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
+	"slices"
 
 	"vouch/internal/meta/formats"
 	"vouch/internal/meta/kv"
@@ -19,11 +21,22 @@ func (w *writer) wasPurged(s subject) bool {
 	return w.folder.Usage.GetPurges() > 0 && !s.alive() && kv.Get(w, w.purgeKey(s.file)) != nil
 }
 
-// refusePurged has the next collection erase again, since the op's blocks were stored before it came.
 func (w *writer) refusePurged() error {
+	w.eraseAgain()
+	return errors.New(wire.WasPurged)
+}
+
+// eraseAgain follows an op on a purged file, whose blocks were stored before it came.
+func (w *writer) eraseAgain() {
 	w.folder.Usage.Purges++
 	kv.Save(w.tx, w.table(folderTag), w.folder)
-	return errors.New(wire.WasPurged)
+}
+
+func (v view) purgeID(file uint64) []byte { return derive(v.purgeKey(file), 0)[:wire.IDSize] }
+
+// isFirstPurge stands in for the memo that an earlier format did not store. A repeated one has the same id, in another history.
+func (v view) isFirstPurge(id []byte) bool {
+	return slices.ContainsFunc(v.purges(), func(p *wire.Purge) bool { return !p.Repeated && bytes.Equal(id, v.purgeID(p.File)) })
 }
 
 func (v view) purges() []*wire.Purge { return loadAll[wire.Purge](v, v.table(purgeTag)) }
@@ -45,9 +58,12 @@ func (s shard) purge(command *wire.PurgeCommand, timeNs int64) {
 	if state.Usage.Purges++; head.GetPurge() == nil {
 		// Devices are told even of a file that has expired or that a restore has lost, since a quarantine may have it.
 		last := cmp.Or(head, &wire.Revision{Place: &wire.Place{Directory: wire.RootDirectory, Name: []byte("purged")}, Kind: wire.Kind_FILE})
-		op := &wire.Op{Id: derive(v.purgeKey(purge.File), 0)[:wire.IDSize], Verb: wire.Op_DELETE}
+		op := &wire.Op{Id: v.purgeID(purge.File), Verb: wire.Op_DELETE}
 		w := &writer{view: v, result: s.Result, tx: s.tx, format: s.format, folder: state, period: s.State.Period, device: command.Device, timeNs: timeNs, savedNs: timeNs, op: op}
-		w.add(head, &wire.Revision{Id: op.Id, File: purge.File, Kind: last.Kind, Place: last.Place, Deleted: true, Purge: purge})
+		memo := w.add(head, &wire.Revision{Id: op.Id, File: purge.File, Kind: last.Kind, Place: last.Place, Deleted: true, Purge: purge})
+		if s.format >= formats.BoundedPurges {
+			w.remember(op.Id, memo)
+		}
 		s.Commits = append(s.Commits, w.finish()...)
 	}
 	s.More = !e.blankChain(v, state.Usage, v.head(purge.File))

@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"vouch/internal/meta/formats"
 	"vouch/internal/rpc"
 	"vouch/internal/wire"
 )
@@ -68,6 +69,30 @@ func TestABoundedPurgeLeavesAFileThatWasSavedSinceItLooked(t *testing.T) {
 	w.put("other", "later")
 	w.Apply(&wire.ShardCommand{Purge: command})
 	require.Equal(t, set("later"), w.retained())
+}
+
+func TestAPurgeThatHistoryHasDroppedIsNoSignOfARollback(t *testing.T) {
+	for _, format := range []uint32{formats.Purges, formats.BoundedPurges} {
+		w := newWorld(t)
+		w.Format = format
+		w.purge(w.put("secret", "secret").File)
+		heard := w.log[len(w.log)-1].Cursor()
+		w.Apply(&wire.ShardCommand{Usage: &wire.UsageCommand{Folder: testFolder, DropThrough: w.put("later", "work").Seq}})
+		require.Equal(t, wire.Proof_SHARED, view{w.View(), testFolder}.standingOf(heard))
+		heard.Revision = make([]byte, wire.IDSize)
+		require.Equal(t, wire.Proof_LOST, view{w.View(), testFolder}.standingOf(heard))
+	}
+}
+
+func TestAReplayedSaveOfAPurgedFileCallsForAnotherErasure(t *testing.T) {
+	w := newWorld(t)
+	op := w.write(w.put("secret", "draft"), "secret")
+	w.apply(op)
+	w.purge(op.File)
+	purges := func() uint64 { return view{w.View(), testFolder}.state().Usage.Purges }
+	before := purges()
+	w.Apply(&wire.ShardCommand{Commits: []*wire.ShardCommit{{Folder: testFolder, Device: "dev1", Ops: []*wire.Op{op}, Epoch: 1}}})
+	require.Greater(t, purges(), before)
 }
 
 func TestNothingBringsAPurgedFileBack(t *testing.T) {
