@@ -5,6 +5,7 @@ package aftermath
 import (
 	"cmp"
 	"context"
+	"sync/atomic"
 	"time"
 
 	"github.com/hashicorp/golang-lru/v2/simplelru"
@@ -65,6 +66,8 @@ type Watch struct {
 	serial   uint64
 	pause    time.Duration // Until the next poll.
 	followed chan struct{} // Ends a long pause between polls.
+
+	readingHere atomic.Int32 // Checks that are reading this disk. They end by themselves, so saves wait them out.
 }
 
 // New returns a Watch that works until ctx ends.

@@ -73,6 +73,8 @@ func (w *Watch) Changed(change tree.Change) {
 		w.directoryChanged(change)
 	case e.Saved == nil && e.Draft == nil:
 		w.end(last)
+	case last == nil && !isNewSave(change) && mayBeFreed(change) && e.Saved.GetCheck() == entry.Check_PUT_OFF:
+		w.begin(e.Key, nil)
 	case !isNewSave(change) && (last == nil || last.hasBegun || e.Draft != nil):
 	case e.Saved.Foreign || e.Saved.Check == entry.Check_WAIVED:
 		w.end(last)
@@ -93,6 +95,12 @@ func isNewSave(change tree.Change) bool {
 		return true
 	}
 	return !entry.SameContent(before.Content, after.Content) && (before.Version != after.Version || content.Differ(before.Content, after.Content))
+}
+
+// mayBeFreed reports a file that may just have stopped being ignored, and so has had no slow check.
+func mayBeFreed(change tree.Change) bool {
+	e := change.After
+	return !e.Ignored && e.Remote == nil && (change.Before.Ignored || !change.Before.Place.EqualVT(e.Place))
 }
 
 func isUnchecked(change tree.Change) bool {
@@ -118,7 +126,7 @@ func (w *Watch) Recall(f *tree.Folder) {
 	for key, row := range w.Index.From(w.Table.In(f), w.Table.In(f)) {
 		c := &check{Key: f.Key(tree.LastPart(key)), state: row[0], replaced: slices.Clone(row[1:])}
 		if w.checks[c.Key] == nil { // Recovery may have begun it.
-			if w.checks[c.Key] = c; c.state == staying && w.Core.Get(c.Key).Exists() {
+			if w.checks[c.Key] = c; w.Core.Get(c.Key).Exists() {
 				c.turn, _ = w.Core.Delay(c.Key)
 			}
 			w.schedule(c)
@@ -209,12 +217,23 @@ func (w *Watch) pace() {
 	}
 }
 
+// guards reports a check that keeps back a save which replaces content. No timer lets that leave unmarked.
+func (w *Watch) guards(c *check) bool {
+	e := w.Core.Get(c.Key)
+	return c.turn != 0 && len(c.replaced) > 0 && e.Exists() && e.Kind == wire.Kind_FILE
+}
+
 func (w *Watch) advance() (anyHasBegun bool) {
 	for _, c := range w.checks {
 		if !c.hasBegun {
 			continue
 		}
-		if anyHasBegun = true; c.waited >= timings.Fate {
+		switch anyHasBegun = true; {
+		case c.waited < timings.Fate:
+		case !w.guards(c):
+			w.letLeave(c)
+		case c.waited >= timings.Check && w.readingHere.Load() == 0:
+			w.Core.Mark(c.Key, unchecked)
 			w.letLeave(c)
 		}
 		if c.waited += tick; c.retryAt != 0 && c.waited >= c.retryAt {

@@ -11,8 +11,11 @@ import (
 	"vouch/internal/wire"
 )
 
-// spoiled is the reason to mark a stump that has left.
-const spoiled = "it lacks the end that its format has, and took the place of a whole file"
+// The reasons to mark a stump that has left, and a save that could wait no longer.
+const (
+	spoiled   = "it lacks the end that its format has, and took the place of a whole file"
+	unchecked = "it may be a cut file in the place of a whole one, which could not be checked in time"
+)
 
 // checkSave ends a check, unless it returns an error.
 func (w *Watch) checkSave(ctx context.Context, c *check) error {
@@ -52,17 +55,22 @@ func (w *Watch) checkSave(ctx context.Context, c *check) error {
 
 func (w *Watch) shapeOfSave(ctx context.Context, k tree.Key, replaced *wire.Content, shapeOf shaper) (_ held.Shape, err error) {
 	var version *content.Version
-	fetches := false
+	fetches, isHere := false, false
 	w.Core.Locked(func() {
 		if e := w.Core.Get(k); e.Exists() && e.Saved != nil {
 			version, err = w.Core.OpenSaved(k)
-			fetches = !e.Saved.Partial || isWorthFetching(e.Entry, replaced)
+			isHere = !e.Saved.Partial
+			fetches = isHere || isWorthFetching(e.Entry, replaced)
 		}
 	})
 	if version == nil {
 		return held.Unseen, err
 	}
 	defer version.Close()
+	if isHere {
+		w.readingHere.Add(1)
+		defer w.readingHere.Add(-1)
+	}
 	size := version.Manifest().Content.GetSize()
 	if fetches {
 		return (&reading{ctx: ctx, source: version.ReaderAt(ctx)}).shape(shapeOf, size)

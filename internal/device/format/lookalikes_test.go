@@ -60,8 +60,9 @@ func TestAResampledStreamHasNoLengthToMiss(t *testing.T) {
 }
 
 func TestAFullHourNamesNoPiece(t *testing.T) {
-	for _, name := range strings.Fields("db.gz.2027-01-09T03:00 site.tgz-03-00 dump.20270109_0000") {
+	for _, name := range strings.Fields("db.gz.2027-01-09T03:00 site.tgz-2027-01-09_03-00 dump.20270109_0000") {
 		require.False(t, NamesPiece(name), name)
 	}
 	require.True(t, NamesPiece("film.mp4.00"))
+	require.True(t, NamesPiece("shot010_00"))
 }

@@ -54,6 +54,12 @@ const (
 	LongestCopy = 20 * time.Second
 )
 
+// How long a save that replaces content awaits its format's check, by package aftermath.
+const (
+	// Check ends a wait for the servers' bytes. The save then leaves marked.
+	Check = 4 * time.Second
+)
+
 // When a once-ignored file may leave, by package sharing.
 const (
 	// NewRules is how long new rules must stand before the former ones are forgotten.
