@@ -12,7 +12,7 @@ import (
 // maxDeeds are sorted in memory.
 const maxDeeds = 2_000_000
 
-// Deeds lists them oldest first, and a device's download of a revision only once. With no folders, it covers all.
+// Deeds lists them oldest first, and a download of a revision only once for each device and person. With no folders, it covers all.
 func (a *Admin) Deeds(ctx context.Context, request *wire.DeedsRequest, folders []uint64) (all []*wire.Deed, _ error) {
 	gather := func(page []*wire.Deed) error {
 		if all = append(all, page...); len(all) > maxDeeds {
@@ -34,12 +34,12 @@ func (a *Admin) Deeds(ctx context.Context, request *wire.DeedsRequest, folders [
 		return cmp.Or(cmp.Compare(a.TimeNs, b.TimeNs), cmp.Compare(a.Folder, b.Folder), cmp.Compare(a.Seq, b.Seq))
 	})
 	type download struct {
-		device      string
-		folder, seq uint64
+		device, user string
+		folder, seq  uint64
 	}
 	listed := map[download]bool{}
 	return slices.DeleteFunc(all, func(d *wire.Deed) (again bool) {
-		if key := (download{d.Device, d.Folder, d.Seq}); d.Action == wire.Deed_DOWNLOAD {
+		if key := (download{d.Device, d.User, d.Folder, d.Seq}); d.Action == wire.Deed_DOWNLOAD {
 			again, listed[key] = listed[key], true
 		}
 		return again

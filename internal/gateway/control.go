@@ -33,5 +33,5 @@ func (s *Server) tellWipe(ctx context.Context, conn *rpc.Conn, told *wire.Wipe) 
 
 // tellDownloads serves a folder's former members too, since their last downloads matter most.
 func (s *Server) tellDownloads(ctx context.Context, c *session, told *wire.Downloads) (*wire.Empty, error) {
-	return s.meta.TellDownloads(ctx, &wire.Downloads{Folder: told.Folder, Device: c.device.peer.Name, User: c.device.access.Load().user, Seqs: told.Seqs, AgesMs: told.AgesMs})
+	return s.meta.TellDownloads(ctx, &wire.Downloads{Folder: told.Folder, Device: c.device.peer.Name, User: c.device.access.Load().user, Seqs: told.Seqs, Revisions: told.Revisions, AgesMs: told.AgesMs})
 }

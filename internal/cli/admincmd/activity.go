@@ -94,6 +94,9 @@ func everyFolderName(ctx context.Context, admin *cluster.Admin) (map[uint64]stri
 }
 
 func narrowDeeds(request *wire.DeedsRequest, since, until string, actions []string) error {
+	if day, err := time.Parse(time.DateOnly, strings.TrimSpace(until)); err == nil { // A date lasts to its end.
+		until = day.Format(time.DateOnly) + " 23:59:59.999999999"
+	}
 	for into, text := range map[*int64]string{&request.SinceNs: since, &request.UntilNs: until} {
 		if text != "" {
 			at, err := cliutil.ParseTime(text, time.Now())

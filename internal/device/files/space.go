@@ -15,7 +15,7 @@ type forSpace struct{ view }
 
 func (c *Core) newSpace() *space.Keeper {
 	return space.New(space.Config{
-		Core: forSpace{view{c}}, Disk: c.cfg.Disk, Index: c.index, Store: c.store, Clock: c.cfg.Clock, Budget: c.cfg.Budget,
+		Core: forSpace{view{c}}, Disk: c.cfg.Disk, Index: c.index, Store: c.store, Clock: c.cfg.Clock, Budget: c.cfg.Budget, Downloads: c.cfg.Downloads,
 		Tables: space.Tables{Stored: tree.Table(storedTable), Cached: tree.Table(cachedTable), Starved: tree.Table(starvedTable), Evicted: tree.Table(evictedTable)},
 	})
 }

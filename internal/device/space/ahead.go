@@ -33,6 +33,7 @@ func (s *Keeper) fetchAhead(e tree.File) {
 // fetchParts leaves a file as reading it would.
 func (s *Keeper) fetchParts(e tree.File) {
 	s.noteUse(e)
+	s.downloads.Fetched(e.Folder.Id, e.Remote)
 	for block := range wire.BlockCount(e.Saved.Content.GetSize()) {
 		version, err := s.core.Open(e.Key)
 		if err != nil {

@@ -11,6 +11,7 @@ import (
 
 	"vouch/internal/clock"
 	"vouch/internal/device/content"
+	"vouch/internal/device/downloads"
 	"vouch/internal/device/entry"
 	"vouch/internal/device/index"
 	"vouch/internal/device/outbox"
@@ -83,12 +84,16 @@ type Config struct {
 	Clock  clock.Clock
 	Tables Tables
 	Budget int64 // As for SetBudget.
+
+	Downloads *downloads.Log
 }
 
 // Keeper keeps the stored bytes within the budget and the disk.
 type Keeper struct {
 	// Stock is the bytes that it keeps for a while, to spare a transfer.
 	Stock *reuse.Stock
+
+	downloads *downloads.Log
 
 	core   Core
 	disk   disk.FS
@@ -117,7 +122,7 @@ type Keeper struct {
 func New(cfg Config) *Keeper {
 	stored := int64(tree.DecodeCount(cfg.Index.Get(cfg.Tables.Stored.Key())))
 	s := &Keeper{
-		core: cfg.Core, disk: cfg.Disk, index: cfg.Index, store: cfg.Store, clock: cfg.Clock, tables: cfg.Tables,
+		core: cfg.Core, downloads: cfg.Downloads, disk: cfg.Disk, index: cfg.Index, store: cfg.Store, clock: cfg.Clock, tables: cfg.Tables,
 		budget: cfg.Budget, storedBytes: stored, recordedBytes: stored, tooLittle: math.MinInt64, rebalance: outbox.NewSignal(),
 		reserved: map[tree.Key]int64{}, admitted: map[*atomic.Int64]int64{}, lastUse: map[tree.Key]int64{},
 		evictor:  evictor{fetching: map[tree.Key]int{}, parts: map[tree.Key]int64{}, unmeasured: map[tree.Key]struct{}{}, gushing: outbox.NewSignal()},
