@@ -2,6 +2,7 @@ package cluster
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -21,6 +22,7 @@ import (
 
 const (
 	keepingPatience = 30 * time.Second
+	mountPatience   = 10 * time.Second // It leaves a command time for its next step.
 	keepingPause    = 250 * time.Millisecond
 )
 
@@ -59,9 +61,7 @@ func (a *Admin) HandBack(ctx context.Context) {
 	if err != nil {
 		return
 	}
-	done := make(chan struct{})
-	go func() { // The backups may be on a mount that hangs.
-		defer close(done)
+	unlessHung(ctx, wire.KeepingTime, func() (_ struct{}) {
 		for _, home := range slices.Insert(keeping.Directories, 0, []byte(a.Dir)) {
 			if !a.copyIn(string(home)).Outruns(a.decisionLog(ctx)) {
 				continue
@@ -69,12 +69,21 @@ func (a *Admin) HandBack(ctx context.Context) {
 				a.Warn(fmt.Sprintf("%s has decisions that the servers had lost, and is not up to date: %v", home, err))
 			}
 		}
-	}()
+		return
+	})
+}
+
+// unlessHung is the way to the backups' directories, whose mount may hang. It leaves such work behind.
+func unlessHung[T any](ctx context.Context, patience time.Duration, work func() T) (result T, ended bool) {
+	done := make(chan T, 1)
+	go func() { done <- work() }()
 	select {
-	case <-done:
+	case result = <-done:
+		return result, true
 	case <-ctx.Done():
-	case <-time.After(wire.KeepingTime):
+	case <-time.After(patience):
 	}
+	return result, false
 }
 
 // author is this administrator's name where devices' names go.
@@ -143,15 +152,8 @@ func (a *Admin) copyDecisions(ctx context.Context) {
 	if _, err := a.update(ctx, a.Dir, decisions.Copy.Extend); err != nil {
 		a.Warn(fmt.Sprintf("This administrator's directory has no copy of the latest decisions: %v", err))
 	}
-	done := make(chan error, 1)
-	go func() { done <- a.awaitKept(ctx) }()
-	var err error
-	select {
-	case err = <-done:
-	case <-ctx.Done():
-		err = ctx.Err()
-	}
-	if err != nil {
+	if err, ended := unlessHung(ctx, mountPatience, func() error { return a.awaitKept(ctx) }); err != nil || !ended {
+		err = cmp.Or(err, errors.New("their disk does not answer"))
 		a.Warn(fmt.Sprintf("The latest decisions are in force, but not yet beside the backups (%v). Run 'vouch admin decisions keep' where those are, or 'decisions clear' if they are put away.", err))
 	}
 }

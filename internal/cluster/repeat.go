@@ -68,8 +68,13 @@ func (a *Admin) gatherDecisions(ctx context.Context, homes []string) (all []*wir
 		return nil, nil, nil, err
 	}
 	for _, dir := range keeping.Directories {
-		kept, _ := a.copyIn(string(dir)).Read() // It may be another machine's.
-		all = append(all, kept...)
+		kept, ended := unlessHung(ctx, mountPatience, func() []*wire.Decision {
+			kept, _ := a.copyIn(string(dir)).Read() // It may be another machine's.
+			return kept
+		})
+		if all = append(all, kept...); !ended {
+			a.Warn(fmt.Sprintf("%s does not answer. Once it does, run 'vouch admin decisions repeat' on it.", dir))
+		}
 	}
 	for _, home := range append(homes, a.Dir) {
 		kept, err := a.copyIn(home).Read()

@@ -62,7 +62,6 @@ func loadKeeping(r kv.Reader) *wire.Keeping {
 // keep hears that some directories of backups have the log up to a number, or that none can be reached.
 func (m *machine) keep(told *wire.Keeping) {
 	stored := loadKeeping(m.tx)
-	stored.Cleared = told.Cleared
 	newest := true // A restore takes the newest backup, and the decisions beside that.
 	for _, dir := range told.Directories {
 		if m.command.Format >= formats.NewestBackup && told.BackupNs != 0 {
@@ -76,6 +75,9 @@ func (m *machine) keep(told *wire.Keeping) {
 		} else {
 			stored.Directories = slices.Insert(others, 1, dir)
 		}
+	}
+	if newest {
+		stored.Cleared = told.Cleared
 	}
 	if newest && told.Through <= lastLogged(m.tx) { // Any other is of a history that was lost.
 		stored.Through = max(stored.Through, told.Through)

@@ -70,6 +70,14 @@ func hasLostConsole(r kv.Reader, id uint64) bool {
 	return user == nil || user.Disabled || !linked(r, grantee(user), granteeOf(wire.Party_GROUP, loadSignIn(r).Provider.GetAdministrators()))
 }
 
+// keepTokensEnded follows a change to a user who had lost the console. If they have it again, only a record can keep their tokens ended.
+func (e *edit) keepTokensEnded(user uint64) {
+	if !hasLostConsole(e.tx, user) {
+		e.revokeTokens(func(token *wire.FarmToken) bool { return token.Maker == user })
+		e.cancelTokens(func(device *wire.Device) bool { return device.Maker == user })
+	}
+}
+
 // hasTokens is for an administrator of the cluster that this one was restored from, who is on no list.
 func hasTokens(r kv.Reader, admin string) bool {
 	settings := loadSignIn(r)
@@ -88,6 +96,10 @@ func (m *machine) endLostTokens() {
 	if names := m.cancelTokens(func(*wire.Device) bool { return true }); len(names) > 0 {
 		m.record(m.command.Actor, []string{"cancel the unused tokens of " + sample(names)}, names)
 	}
+	m.endLeaversTokens()
+}
+
+func (m *machine) endLeaversTokens() {
 	admins := loadMap(m.tx).GetTrust().GetAdmins()
 	hasLeft := func(name string, sinceNs int64) bool {
 		return slices.ContainsFunc(admins, func(a *wire.Administrator) bool { return (a.Name == name || name == "") && a.RemovedNs > sinceNs })

@@ -6,6 +6,7 @@ import (
 	"fmt"
 
 	"vouch/internal/access"
+	"vouch/internal/meta/formats"
 	"vouch/internal/meta/kv"
 	"vouch/internal/rpc"
 	"vouch/internal/wire"
@@ -75,6 +76,9 @@ func (e *edit) step(step *wire.AccessStep) (string, error) {
 }
 
 func (e *edit) changeParty(party *wire.Party, step *wire.AccessStep) (string, error) {
+	if party.Kind == wire.Party_USER && e.command.Format >= formats.Leavers && hasLostConsole(e.tx, party.Id) {
+		defer e.keepTokensEnded(party.Id)
+	}
 	switch verb := step.Verb; {
 	case verb == wire.AccessStep_UPDATE:
 		return e.updateParty(party, step.Party.Name, step.Party)

@@ -73,6 +73,9 @@ func (m *machine) changeSignIn(change *wire.SignInChange) error {
 	kv.Save(m.tx, kv.Table(signInTag), settings)
 	m.log(&wire.Decision{SignIn: settings}) // Or a restore would bring back a token that had been replaced.
 	m.record(m.command.Actor, []string{action}, nil)
+	if change.Repeat != nil && m.command.Format >= formats.Leavers { // Its token's maker may have been removed since.
+		m.endLeaversTokens()
+	}
 	return nil
 }
 
