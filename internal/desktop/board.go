@@ -88,6 +88,8 @@ func tagsOf(problems []report.Problem) map[report.Problem]string {
 }
 
 func untagged(problem report.Problem) report.Problem {
-	problem.Tag = ""
+	if problem.Tag = ""; problem.Kind == report.Braked { // Its words count the files, which grow while it is the same stop.
+		problem.Message = ""
+	}
 	return problem
 }

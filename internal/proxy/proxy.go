@@ -29,20 +29,21 @@ const longestAnswer = 64 << 10
 type Network = func(ctx context.Context, address string) (net.Conn, error)
 
 // Dial tries the proxy for an address, if it has one, and then the direct way: a laptop keeps its variables when it leaves the office.
-func Dial(ctx context.Context, direct Network, address string) (net.Conn, error) {
+// A way counts only once greet has succeeded on it, since a proxy that filters TLS agrees first, and then cuts the tunnel.
+func Dial[C any](ctx context.Context, direct Network, address string, greet func(net.Conn, error) (C, error)) (C, error) {
 	proxy, err := choose(os.Getenv, address)
 	if proxy == nil && err == nil {
-		return direct(ctx, address)
+		return greet(direct(ctx, address))
 	} else if err == nil {
-		conn, failure := through(ctx, direct, proxy, address)
+		conn, failure := greet(through(ctx, direct, proxy, address))
 		if failure == nil {
 			return conn, nil
 		}
 		err = fmt.Errorf("through the proxy %s: %w", proxy.Host, failure)
 	}
-	conn, failure := direct(ctx, address)
+	conn, failure := greet(direct(ctx, address))
 	if failure != nil {
-		return nil, fmt.Errorf("%w; and directly: %w", err, failure)
+		return conn, fmt.Errorf("%w; and directly: %w", err, failure)
 	}
 	return conn, nil
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/tls"
+	"fmt"
 	"net"
 	"sync"
 	"syscall"
@@ -47,13 +48,18 @@ func (d Dialer) To(server string) Dialer {
 // Dial connects to a server of the given role. mux receives what the server
 // pushes or calls, and may be nil. ctx bounds the dial, not the connection.
 func (d Dialer) Dial(ctx context.Context, address string, role identity.Role, mux *Mux) (*Conn, error) {
-	raw, err := d.reach(ctx, address, role)
+	conn, err := d.reach(ctx, address, role, func(raw net.Conn, err error) (*Conn, error) {
+		if err != nil {
+			return nil, fmt.Errorf("reach the %s server at %s: %w", role, address, err)
+		}
+		conn, err := handshake(ctx, tls.Client(&socket{Conn: raw}, configure(d.Credentials.ClientTLS(role))), d.Credentials, mux)
+		if err != nil {
+			return nil, fmt.Errorf("greet the %s server at %s: %w", role, address, err)
+		}
+		return conn, nil
+	})
 	if err != nil {
-		return nil, Errorf(Unavailable, "reach the %s server at %s: %v", role, address, err)
-	}
-	conn, err := handshake(ctx, tls.Client(&socket{Conn: raw}, configure(d.Credentials.ClientTLS(role))), d.Credentials, mux)
-	if err != nil {
-		return nil, Errorf(Unavailable, "greet the %s server at %s: %v", role, address, err)
+		return nil, Errorf(Unavailable, "%v", err)
 	}
 	if d.Server != "" && conn.Peer().Name != d.Server {
 		conn.Close()
@@ -65,11 +71,11 @@ func (d Dialer) Dial(ctx context.Context, address string, role identity.Role, mu
 	return conn, nil
 }
 
-func (d Dialer) reach(ctx context.Context, address string, role identity.Role) (net.Conn, error) {
+func (d Dialer) reach(ctx context.Context, address string, role identity.Role, greet func(net.Conn, error) (*Conn, error)) (*Conn, error) {
 	if d.Proxied && d.Network == nil && role == identity.Gateway {
-		return proxy.Dial(ctx, DialTCP, address)
+		return proxy.Dial(ctx, DialTCP, address, greet)
 	}
-	return d.DialRaw(ctx, address)
+	return greet(d.DialRaw(ctx, address))
 }
 
 // DialRaw connects without TLS.

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -79,6 +80,9 @@ func connected(cmd *cobra.Command, act action) *cobra.Command {
 			return err
 		}
 		defer admin.Close()
+		for i := range args { // The first name of a list that Excel or Notepad saved has a byte order mark.
+			args[i] = strings.TrimPrefix(args[i], "\ufeff")
+		}
 		admin.Warn = teller(cmd)
 		defer admin.KeepCurrent(cmd.Context())()
 		return act(cmd.Context(), admin, args)

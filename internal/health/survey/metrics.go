@@ -63,10 +63,13 @@ func (e *exporter) Collect(to chan<- prometheus.Metric) {
 	if report.StoredBytes.Exact {
 		to <- prometheus.MustNewConstMetric(allStored, prometheus.GaugeValue, float64(report.StoredBytes.N))
 	}
+	taken := map[string]bool{} // A deleted folder may share its name, and two equal labels would fail the whole page.
 	for i, folder := range report.Folders {
 		label := fmt.Sprint("#", i+1)
-		if e.names {
-			label = folder.Name
+		if e.names && taken[folder.Name] {
+			label = folder.Name + "/" + label
+		} else if e.names {
+			label, taken[folder.Name] = folder.Name, true
 		}
 		to <- prometheus.MustNewConstMetric(folderStored, prometheus.GaugeValue, float64(folder.StoredBytes), label)
 		if folder.QuotaBytes != 0 {
