@@ -32,6 +32,18 @@ func (w *writer) mergeAttributes(op *wire.Op, s subject) *wire.Attributes {
 	return merged
 }
 
+// crowdedOut marks a revision whose extended attributes replace others that its author had not seen. History keeps those.
+const crowdedOut = "its extended attributes left no room for those that a colleague had just set"
+
+// crowdsOut reports an op that cannot be merged with the extended attributes which it had not seen.
+func (w *writer) crowdsOut(op *wire.Op, s subject) bool {
+	if w.format < formats.CrowdedXattrs || len(op.Attributes.GetXattrs()) == 0 {
+		return false
+	}
+	base, isBehind := w.attributesHad(op, s)
+	return isBehind && mergeXattrs(base, op.Attributes, s.head.Attributes).XattrBytes() > wire.MaxXattrBytes
+}
+
 // attributesHad returns the attributes that an op's author began with, unless they are the head's or are not known.
 func (w *writer) attributesHad(op *wire.Op, s subject) (_ *wire.Attributes, isBehind bool) {
 	if w.format >= formats.AttributeMerge && op.SavedAfter != 0 && op.SavedAfter < w.folder.Head.Seq {

@@ -42,6 +42,9 @@ func (w *writer) missedMove(op *wire.Op, s subject) bool {
 	if !isDirectory(s.head) && s.seq != 0 && s.head.Device != w.device && !w.entry(s.seq).Revision.Place.EqualVT(s.head.Place) {
 		return true // This needs neither a node of format 5 nor an op that says what its author had.
 	}
+	if w.format >= formats.PlacesSeen && w.namesFormerPlace(op, s) {
+		return true
+	}
 	if w.format < formats.UnseenMoves || op.SavedAfter == 0 || op.SavedAfter >= w.folder.Head.Seq {
 		return false
 	}
@@ -55,6 +58,18 @@ func (w *writer) missedMove(op *wire.Op, s subject) bool {
 		file = node.Directory
 	}
 	return false
+}
+
+// namesFormerPlace reports an op that has its file where that no longer is. It needs no revision but the head,
+// and no device's name, which a copy of its state shares.
+func (w *writer) namesFormerPlace(op *wire.Op, s subject) bool {
+	if isDirectory(s.head) || op.Origin != nil || op.Place.EqualVT(s.head.Place) {
+		return false
+	} else if s.seq != 0 {
+		return w.entry(s.seq).Revision.Place.EqualVT(op.Place)
+	}
+	parent := w.memo(op.Parent)
+	return parent == nil || parent.Dropped
 }
 
 // createdAt returns the position of a file's first revision, or zero if that is no longer kept. No earlier move carried it.

@@ -2,8 +2,10 @@ package folder
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 
+	"vouch/internal/doubt"
 	"vouch/internal/meta/formats"
 	"vouch/internal/meta/kv"
 	"vouch/internal/wire"
@@ -81,6 +83,8 @@ func (w *writer) decide(op *wire.Op) *wire.Memo {
 		memo, err = w.move(op, s)
 	case !s.alive():
 		memo = w.unchanged(s, wire.Outcome_DROPPED, wire.WasDeleted)
+	case s.head.Kind != wire.Kind_FILE && w.crowdsOut(op, s): // Only a file can be marked.
+		err = errors.New(crowdedOut)
 	default:
 		memo = w.setAttributes(op, s)
 	}
@@ -138,7 +142,10 @@ func (w *writer) write(op *wire.Op, s subject) (*wire.Memo, error) {
 	}
 	next := written(op, s.file)
 	next.Place, next.ConflictOf = s.head.Place, s.head.ConflictOf
-	next.Attributes = w.mergeAttributes(op, s)
+	if next.Attributes = w.mergeAttributes(op, s); w.crowdsOut(op, s) {
+		w.op = op.CloneVT()
+		w.op.Doubt = doubt.With(op.Doubt, crowdedOut)
+	}
 	if putsBack := w.format >= formats.PutBack && op.Origin.GetContent() != 0; holds(s.head, op) && !putsBack {
 		next.ContentId = s.head.ContentId // A touch must not turn others' edits into conflicts.
 	}
@@ -240,6 +247,11 @@ func (w *writer) move(op *wire.Op, s subject) (*wire.Memo, error) {
 func (w *writer) setAttributes(op *wire.Op, s subject) *wire.Memo {
 	next := successor(s.head)
 	next.Attributes, next.Doubt = w.mergeAttributes(op, s), w.doubtAfter(op, s)
+	if w.crowdsOut(op, s) {
+		mark := cmp.Or(next.Doubt.CloneVT(), &wire.Doubt{Author: w.device, Replaced: s.head.Device, Before: s.head.Id})
+		mark.Reason = doubt.With(mark, crowdedOut).Reason
+		next.Doubt = w.withPeople(mark, s.head)
+	}
 	return w.carry(op, s, next)
 }
 

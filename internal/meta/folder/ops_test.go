@@ -139,9 +139,11 @@ func TestLosingMovesAndDeletes(t *testing.T) {
 	w.do("dev2", w.move(b, in(a.File, "b")), wire.Outcome_DROPPED)
 	w.do("dev2", w.move(b, in(b.File, "b")), wire.Outcome_DROPPED)
 	w.do("dev2", w.on(b, wire.Op_DELETE), wire.Outcome_DROPPED)
-	w.do("dev2", w.move(f, w.place("b")), wire.Outcome_CONFLICT_COPY)
+	moved, deletion := w.move(f, w.place("b")), w.on(f, wire.Op_DELETE)
+	deletion.Parent, deletion.Place = moved.Id, moved.Place
+	w.do("dev2", moved, wire.Outcome_CONFLICT_COPY)
 	require.Equal(t, map[string]string{"b": "/", "b/a": "/", "b" + copyOfDev2: "0"}, w.tree())
-	w.do("dev2", w.on(f, wire.Op_DELETE), wire.Outcome_APPLIED)
+	w.do("dev2", deletion, wire.Outcome_APPLIED)
 	w.do("dev3", w.on(f, wire.Op_DELETE), wire.Outcome_MERGED)
 	w.do("dev3", w.move(f, w.place("g")), wire.Outcome_APPLIED)
 	require.Equal(t, "0", w.tree()["g"])
