@@ -88,6 +88,7 @@ func (c *Core) takeRemote(f *folder, revision *wire.Revision) {
 		c.queueStep(f, across, step)
 	}
 	c.noteRival(e, revision)
+	c.space.PassPin(e.view(), revision)
 	c.weighAgainstMoves(e, revision)
 	e.Remote, e.ConflictOf = revision.CloneVT(), revision.ConflictOf
 	if own := slices.IndexFunc(c.queued[k], func(o *op) bool { return bytes.Equal(o.Op.Id, revision.Id) }); own >= 0 {

@@ -39,10 +39,15 @@ func (s *Keeper) reviewKeep(e tree.File, old *entry.Entry) {
 		return
 	}
 	if keep := s.KeepOf(e); keep == entry.Keep_PINNED || keep != entry.Keep_ON_DEMAND && s.HasEvicted(e.Folder) {
-		s.NoteStarved()
-		s.tooLittle, s.rekeeps = math.MinInt64, s.rekeeps+1
-		s.rebalance.Raise()
+		s.rekeep()
 	}
+}
+
+// rekeep has whatever is now to be kept fetched.
+func (s *Keeper) rekeep() {
+	s.NoteStarved()
+	s.tooLittle, s.rekeeps = math.MinInt64, s.rekeeps+1
+	s.rebalance.Raise()
 }
 
 // Refill downloads the files that were left on demand for lack of room, as far as

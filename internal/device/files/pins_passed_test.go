@@ -1,0 +1,46 @@
+package files_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestAPinStaysWithItsNameWhenSyncTakesItsFile(t *testing.T) {
+	film := noise(1, 2*megabyte)
+	for way, replace := range map[string]func(ana, ben *member, strike func()){
+		"equal bytes": func(ana, ben *member, _ func()) {
+			ana.write("export", film)
+			settle(ana, ben)
+			ana.rename("export", "cut")
+		},
+		"a deletion": func(ana, ben *member, _ func()) {
+			ana.remove("cut")
+			settle(ana, ben)
+			ben.stop()
+			ben.start()
+			ben.connect()
+			ana.write("cut", film)
+		},
+		"a restore": func(ana, ben *member, strike func()) {
+			strike()
+			connectInTurn(ben, ana)
+		},
+	} {
+		t.Run(way, func(t *testing.T) {
+			inBubble(t, func(t *testing.T, s *servers) {
+				ana, ben := s.join("ana"), s.join("ben")
+				strike := s.disaster(ana, ben)
+				ana.write("cut", film)
+				settle(ana, ben)
+				_, err := ben.Evict("shared", nil)
+				require.NoError(t, err)
+				require.NoError(t, ben.Pin(t.Context(), "shared/cut", nil))
+				replace(ana, ben, strike)
+				settle(ana, ben)
+				ben.disconnect()
+				require.Equal(t, brief(tree{"cut": film}), brief(ben.plainTree()))
+			})
+		})
+	}
+}
