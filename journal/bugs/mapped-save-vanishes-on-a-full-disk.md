@@ -9,6 +9,6 @@ gives their error to one later call, which in Python is a close whose result is 
 
 **Fix.** `status` says that the stores are lost. The bytes cannot be kept, since the disk has no room, and a file system in user space cannot refuse a store as a disk does with `SIGBUS`.
 
-**Cost.** None. The notice ends with the client, as the others do.
+**Cost.** None. At first the notice ended with the client. It now goes to `undone.txt` once the disk has room (`TestLostStoresThroughAMappingAreNamedAfterARestart`).
 
 **Test.** `TestStoresThroughAMappingThatAFullDiskCannotTakeAreReported`.

@@ -240,7 +240,9 @@ func TestADeviceThatLostNothingInARestoreKeepsNothing(t *testing.T) {
 		a.wait()
 		b.connect()
 		require.Equal(t, tree{"doc": "monday", "x": "/", "y": "/"}, requireSame(a, b))
-		require.Empty(t, b.Status().Problems)
+		require.Zero(t, b.Status().Quarantined)
+		require.Len(t, b.Status().Problems, 1)
+		require.Contains(t, b.Status().Problems[0].Message, `it had been moved to "moved"`)
 	})
 }
 

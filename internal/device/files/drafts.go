@@ -10,7 +10,6 @@ import (
 	"vouch/internal/device/entry"
 	"vouch/internal/device/held"
 	"vouch/internal/device/intent"
-	"vouch/internal/device/report"
 	"vouch/internal/wire"
 )
 
@@ -103,10 +102,7 @@ func (c *Core) noteFailure(n *node, h *handle, w *work, change edit, err error) 
 // noteLostStores runs when mapped pages could not even begin a draft. No call of their program fails, and there is nothing to set aside.
 func (c *Core) noteLostStores(n *node, err error) {
 	if e := c.entryOf(n); e != nil {
-		lost := report.Problem{Path: c.path(e), Message: "what a program stored in it through a mapping is lost, because a write failed: " + err.Error() + ". Save it again"}
-		if !slices.Contains(c.notices, lost) {
-			c.notify(lost.Path, lost.Message)
-		}
+		c.rebuilder.NoteLost(c.path(e), "what a program stored in it through a mapping is lost, because a write failed: "+err.Error())
 	}
 }
 

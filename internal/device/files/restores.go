@@ -31,6 +31,7 @@ func (v forRestores) IsMoving(k tree.Key) bool               { return v.c.isMovi
 func (v view) IsHeld(f *tree.Folder) bool                    { return ownFolder(f).queue.Held }
 func (v forRestores) Carry(k tree.Key, by *wire.FirstCommit) { v.c.moveIfCarried(v.file(k), by) }
 func (v forRestores) Withdraw(o tree.Op)                     { v.c.drop(ownOp(o)) }
+func (v forRestores) NoteLogged(o tree.Op)                   { ownOp(o).logged = true }
 func (v forRestores) QueueNow()                              { v.c.publishDue(true) }
 
 func (v forRestores) Claimant(f *tree.Folder, place *wire.Place) uint64 {

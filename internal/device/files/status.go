@@ -119,6 +119,7 @@ func (c *Core) Status() report.Status {
 
 func (c *Core) reportFolder(s *report.Status, f *folder) {
 	c.status.Folder(s, f.shared())
+	c.restores.Report(s, f.shared())
 	if f.full() {
 		s.Add(f.Name, "it has reached the limit of %d files. Delete some, or move them to another folder, to make new ones", MaxNames)
 	}

@@ -26,6 +26,7 @@ import (
 	"vouch/internal/device/space"
 	"vouch/internal/device/tree"
 	"vouch/internal/device/verdict"
+	"vouch/internal/device/waiting"
 	"vouch/internal/disk"
 	"vouch/internal/wire"
 )
@@ -96,6 +97,7 @@ type Rebuilder struct {
 	running      map[*tree.Folder]bool // The nil folder is what belongs to none.
 	hasFailed    bool                  // Since it connected.
 	lastProgress time.Time
+	unwritten    []waiting.Undone    // See NoteLost.
 	unclaimed    []content.Recovered // In flight at the start, and unknown to the index.
 	// passed has the contents that the log has replaced while each folder is rebuilt, and their files.
 	passed  map[*tree.Folder]map[entry.ContentKey]sighting

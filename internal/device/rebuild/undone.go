@@ -4,14 +4,15 @@ import (
 	"fmt"
 	"path"
 	"slices"
-
-	"vouch/internal/device/mirror"
-	"vouch/internal/device/report"
-	"vouch/internal/device/tree"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
+	"vouch/internal/clock"
 	"vouch/internal/device/entry"
+	"vouch/internal/device/mirror"
+	"vouch/internal/device/report"
+	"vouch/internal/device/tree"
 	"vouch/internal/device/waiting"
 	"vouch/internal/rpc"
 	"vouch/internal/wire"
@@ -104,16 +105,47 @@ func isDone(w waiting.Op, at, from tree.File) bool {
 	}
 }
 
-// Undone lists the changes that were lost with an index. The core is not locked.
+// NoteLost lists a change that the disk would not take, for good as soon as it takes the line.
+func (b *Rebuilder) NoteLost(path, what string) {
+	lost := waiting.Undone{Path: path, Deed: what, Failed: true}
+	isListed := func(u waiting.Undone) bool { return u.Path == path }
+	if slices.ContainsFunc(b.unwritten, isListed) {
+		return
+	}
+	b.unwritten = append(b.unwritten, lost)
+	if len(b.unwritten) == 1 {
+		b.core.Spawn(b.writeLost)
+	}
+}
+
+// writeLost tries once more as the client stops.
+func (b *Rebuilder) writeLost() {
+	for left, runs := true, true; left && runs; {
+		runs = clock.Sleep(b.core.Context(), time.Second)
+		var lost []waiting.Undone
+		b.core.Locked(func() { lost = b.unwritten })
+		if waiting.AddUndone(b.cfg.Disk, lost...) == nil {
+			b.core.Locked(func() {
+				b.unwritten = b.unwritten[len(lost):]
+				left = len(b.unwritten) > 0
+			})
+		}
+	}
+}
+
+// Undone lists the changes that were lost with an index or a write. The core is not locked.
 func (b *Rebuilder) Undone() (problems []report.Problem) {
 	all := waiting.ReadUndone(b.cfg.Disk)
+	b.core.Locked(func() { all = slices.Compact(append(all, b.unwritten...)) })
 	for _, u := range all[:min(len(all), report.MaxProblems)] {
-		fate := "before that was sent, so it is undone"
+		fate := ", but the index was lost or put back before that was sent, so it is undone. Do it again if need be"
 		if u.Unsure {
-			fate = "after a crash, so that may be undone"
+			fate = ", but the index was lost or put back after a crash, so that may be undone. Do it again if need be"
+		} else if u.Failed {
+			fate = ". Save it again"
 		}
 		problems = append(problems, report.Problem{Path: u.Path, Message: fmt.Sprintf(
-			"%s, but the index was lost or put back %s. Do it again if need be. Deleting %s, which lists all %d, ends this notice",
+			"%s%s. Deleting %s, which lists all %d, ends this notice",
 			u.Deed, fate, b.cfg.Disk.Path(waiting.UndoneName), len(all))})
 	}
 	return append(problems, b.forgottenFolders()...)

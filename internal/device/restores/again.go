@@ -70,7 +70,9 @@ func (c *Crossing) Page(revisions []*wire.Revision) ([]*wire.Revision, error) {
 func (c *Crossing) End(deletions []*wire.Revision) ([]*wire.Revision, error) {
 	noteUnseen := func() { c.cfg.Index.Put(c.unseenKey(c.Folder), tree.EncodeCount(c.to)) }
 	if !c.Diverged {
-		c.core.Locked(noteUnseen)
+		if c.core.Locked(noteUnseen); len(deletions) > 0 {
+			c.placeMoves()
+		}
 		return deletions, c.rescue(c.inDoubt(deletions))
 	}
 	gone, others := c.split(deletions)

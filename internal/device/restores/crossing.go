@@ -80,6 +80,9 @@ func (c *Crossing) Begin() (isRollback bool) {
 	if c.from, c.followed = f.Cursor.GetSeq(), c.followedBefore(f, c.first.Forks); c.Diverged && c.Parting != 0 {
 		c.abandon(f)
 	}
+	if c.from != 0 || f.Rebuilding {
+		c.partings[f] = min(cmp.Or(c.Parting, c.from+1), c.from+1)
+	}
 	// Each restore or recovery raises the number, so a lower one is from before the last of those.
 	restored, known := c.grants[f].restored, c.Known(f)
 	return c.Diverged && !f.RolledBack && (restored < known || restored == known && c.Parting == 0)

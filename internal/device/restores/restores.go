@@ -42,6 +42,8 @@ type Core interface {
 	SendFirst(across *Crossing, plan resend.Plan, worked []*resend.File)
 	// Carry brings a file back if a queued move of a directory carries it.
 	Carry(k tree.Key, deletion *wire.FirstCommit)
+	// NoteLogged hears that a move came before all that is about to be learnt.
+	NoteLogged(tree.Op)
 	// Withdraw takes a deletion out of the queue.
 	Withdraw(tree.Op)
 	// Follow has an op, and its entry, follow a revision.
@@ -78,6 +80,8 @@ type Keeper struct {
 	cfg    Config
 	core   Core
 	grants map[*tree.Folder]grant
+	// partings holds, for the last crossing, the first position in the new history that the device cannot have followed.
+	partings map[*tree.Folder]uint64
 }
 
 // grant is what the last welcome said of restores.
@@ -90,7 +94,7 @@ const retryDelay = time.Second
 
 // New returns a Keeper of what an index says.
 func New(cfg Config) *Keeper {
-	return &Keeper{cfg: cfg, core: cfg.Core, grants: map[*tree.Folder]grant{}}
+	return &Keeper{cfg: cfg, core: cfg.Core, grants: map[*tree.Folder]grant{}, partings: map[*tree.Folder]uint64{}}
 }
 
 // Known returns the number of the last restore that a folder has caught up with.

@@ -64,6 +64,7 @@ func (k *Keeper) isOwn(e tree.File, revision *wire.Revision) bool {
 // had since deleted, it returns the step that deletes that again, and the crossing that the step belongs to.
 func (k *Keeper) Learn(e tree.File, revision *wire.Revision) (step resend.Step, across *Crossing) {
 	follows := func(o tree.Op) bool { return bytes.Equal(o.Op.Parent, revision.Id) }
+	k.noteReverted(e, revision)
 	switch k.FillGaps(e.Key, revision); {
 	case k.isOwn(e, revision):
 		made := k.maker(e.Key, revision)

@@ -9,7 +9,7 @@ import (
 	"vouch/internal/wire"
 )
 
-// UndoneName lists, until the person deletes it, the changes that a lost index undid and that
+// UndoneName lists, until the person deletes it, the changes that a lost index or a failed write undid and that
 // left no bytes for the quarantine. Each line is a quoted path, a colon and what was done.
 const UndoneName = "undone.txt"
 
@@ -17,12 +17,22 @@ const UndoneName = "undone.txt"
 type Undone struct {
 	Path, Deed string
 	Unsure     bool // As in Op.
+	Failed     bool // No index was lost, and Deed says what happened.
 }
 
-const unsureEnding = ", and may not have been sent"
+const unsureEnding, failedEnding = ", and may not have been sent", ". Save it again"
 
 // NoteUndone adds those of a folder's ops that the file lacks.
 func NoteUndone(fsys disk.FS, folder string, ops []Op) error {
+	all := make([]Undone, len(ops))
+	for i, op := range ops {
+		all[i] = Undone{Path: folder + "/" + string(op.Path), Deed: op.deed(folder), Unsure: op.Unsure}
+	}
+	return AddUndone(fsys, all...)
+}
+
+// AddUndone adds the lines that the file lacks.
+func AddUndone(fsys disk.FS, all ...Undone) error {
 	told, err := readLines(fsys, UndoneName)
 	if err != nil {
 		return err
@@ -32,10 +42,12 @@ func NoteUndone(fsys disk.FS, folder string, ops []Op) error {
 		known[string(line)] = true
 	}
 	var lines [][]byte
-	for _, op := range ops {
-		line := fmt.Sprintf("%q: %s", folder+"/"+string(op.Path), op.deed(folder))
-		if op.Unsure {
+	for _, u := range all {
+		line := fmt.Sprintf("%q: %s", u.Path, strings.ReplaceAll(u.Deed, "\n", "; "))
+		if u.Unsure {
 			line += unsureEnding
+		} else if u.Failed {
+			line += failedEnding
 		}
 		if !known[line] {
 			lines, known[line] = append(lines, []byte(line)), true
@@ -51,7 +63,8 @@ func ReadUndone(fsys disk.FS) (all []Undone) {
 		quoted, _ := strconv.QuotedPrefix(string(line))
 		name, _ := strconv.Unquote(quoted)
 		deed, unsure := strings.CutSuffix(strings.TrimPrefix(string(line[len(quoted):]), ": "), unsureEnding)
-		all = append(all, Undone{name, deed, unsure})
+		deed, failed := strings.CutSuffix(deed, failedEnding)
+		all = append(all, Undone{name, deed, unsure, failed})
 	}
 	return all
 }
