@@ -4,7 +4,7 @@
 - **How it showed:** `if not exists(f): open(f, "w")`, with a colleague's file arriving in between, left only the local one.
 - **Cause:** a failed lookup was not knowledge, and the kernel answered most of them from its cache.
 - **Fix:** the kernel no longer caches absences, and the client notes who found a path absent. That program, or a command of that shell, is stale on a file that arrives there.
-  A script that waits for a file must still be able to overwrite it, and a lookup does not say whether it is part of a `stat` or an `open`. So the name stays uncached, and a second successful lookup ends the doubt. [A deletion is bound too](a-program-that-found-no-file-deleted-one.md).
+  A script that waits for a file must still be able to overwrite it, and a lookup does not say whether it is part of a `stat` or an `open`. So the name stays uncached, and a second successful lookup ends the doubt. A deletion is affected only [if the program fills the name again](a-program-that-found-no-file-deleted-one.md).
 - **What failed:** describing a process at its first failed lookup took a version manager's launcher for a shell after it had become Python. Such a description is now redone at the next other call.
 - **Cost:** every failed lookup is a round trip to the client, as it already was on Linux 6.19 to 7.1. The last 32,768 absent paths are kept, in memory only. A listing is not counted, since the kernel answers it.
 - **Test:** `TestAProgramThatFoundNoFileReplacesNoneThatCameSince`.

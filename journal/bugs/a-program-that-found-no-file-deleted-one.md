@@ -2,7 +2,7 @@
 
 - **Who found it:** a model that tested the device's core.
 - **How it showed:** a program found no `result.txt`, a colleague saved one, and the program removed the name and made it anew, as a linker does. There was no conflict copy.
-- **Cause:** only an overwrite asked who had found the path absent.
-- **Fix:** a deletion or a move asks too. Deleting the file again stands.
-- **Not bound:** a program that polls for the file, the deletion of an empty file, and a search for a directory above it. Those are how triggers, locks and shared scratch directories are used.
+- **Cause:** the lookup for the new file found the name absent again, which replaced the first search.
+- **Fix:** a search goes on counting once its own program has taken the file away, so the new one is a conflict copy.
+- **What failed:** undoing the deletion itself. A tester found that a worker's consumed job files then came back, in four ways. A deletion with no new file has the calls of a trigger that is found at the second look.
 - **Test:** `TestAProgramThatFoundNoFileRemovesNoneThatCameSince`.

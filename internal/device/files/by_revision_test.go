@@ -2,10 +2,13 @@ package files_test
 
 import (
 	"os"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"vouch/internal/wire"
 )
 
 func TestAColleaguesRestoreIsUnreadThoughItsBytesWereOnceRead(t *testing.T) {
@@ -100,7 +103,10 @@ func TestAParentsReadDoesNotSpeakForAChildWhoseSaveLost(t *testing.T) {
 }
 
 func TestAProgramThatFoundNoFileRemovesNoneThatCameSince(t *testing.T) {
-	for steps, isKept := range map[string]bool{"rm f": true, "rm f;w f": true, "mv f f~;w f;rm f~": true, "r f;rm f": false, "stat f;s;rm f": false} {
+	for steps, isKept := range map[string]bool{
+		"rm f;w f": true, "mv f f~;w f;rm f~": true, "w f.tmp;rm f;mv f.tmp f": true,
+		"r f;rm f;w f": false, "stat f;s;rm f;w f": false, "mv f f.tmp;r f.tmp;rm f.tmp": false,
+	} {
 		inBubble(t, func(t *testing.T, s *servers) {
 			a, b := s.join("a"), s.join("b")
 			program := a.as(newEditor())
@@ -133,6 +139,8 @@ func TestAnOldDescriptorDoesNotKeepAProgramStale(t *testing.T) {
 			old.close()
 			settle(a, b)
 			require.Equal(t, want, b.read("f"))
+			isMarked := func(r *wire.Revision) bool { return r.Device == "a" && r.Doubt.GetUnread() }
+			require.Equal(t, !hasOfficeLock, slices.ContainsFunc(s.revisions(), isMarked), "the read may have been for a backup")
 		})
 	}
 }

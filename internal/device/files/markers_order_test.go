@@ -120,3 +120,25 @@ func TestAProgramThatRendersForLongShowsNoGapWhileNothingWaitsForIt(t *testing.T
 		})
 	}
 }
+
+func TestAMarkerFollowsADeletionThatAwaitsItsDownload(t *testing.T) {
+	for _, moved := range []string{"takes", "takes/bad"} {
+		inBubble(t, func(t *testing.T, s *servers) {
+			a, b := s.join("a"), s.join("b")
+			b.write(rulesName, "private/\n")
+			b.mkdir("takes")
+			b.write("takes/bad", noise(1, megabyte))
+			settle(b, a)
+			_, err := a.Evict("shared/takes", nil)
+			require.NoError(t, err)
+			a.disconnect()
+			a.beforeFetch = func(wire.Hash) { time.Sleep(10 * time.Second) }
+			a.connect()
+			a.play("md private;mv " + moved + " private/it;w DONE;s")
+			require.NotContains(t, b.tree(), "DONE", moved)
+			settle(a, b)
+			require.Contains(t, b.tree(), "DONE")
+			require.NotContains(t, b.tree(), moved)
+		})
+	}
+}

@@ -234,8 +234,7 @@ func TestAProgramThatFoundNoFileReplacesNoneThatCameSince(t *testing.T) {
 		"stat f;stat f;w f":  {unread, "step 2 of a"}, // And its copy.
 		"stat f;s;w f":       {"step 2 of a"},         // It took note of the file, and went on.
 		"r f;w f":            {"step 1 of a"},
-		"rm f":               {unread},
-		"rm f;s;rm f":        nil,
+		"rm f":               nil,
 	} {
 		inBubble(t, func(t *testing.T, s *servers) {
 			a, b := s.join("a"), s.join("b")

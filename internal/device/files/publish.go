@@ -79,7 +79,7 @@ func (c *Core) tryToPublish(e *file, force bool) (waits bool) {
 	c.intent.EndWait(e.view())
 	if moves && c.leavesSync(e, e.Place) {
 		c.detach(e)
-		return false
+		return e.Turn != 0 // Its deletion may wait.
 	}
 	if e.justFreed && verbs[0] == wire.Op_CREATE && c.publishStaged(e) {
 		return false

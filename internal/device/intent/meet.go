@@ -56,9 +56,8 @@ func (j *Judge) meetToRemove(program *seen.Program, e tree.File) {
 	program.BeginChange(e.ID)
 	j.meet(program, e)
 	t := j.TargetOf(e)
-	if program.BeginRemoval(t); e.Saved.GetContent().GetSize() > 0 { // An empty file says all by being there.
-		program.Remove(t)
-	}
+	program.BeginRemoval(t)
+	program.Remove(t.Path)
 }
 
 // descend runs before a process finds or writes the file at a place.

@@ -68,14 +68,17 @@ func (j *Judge) isOpenInOffice(e tree.File) bool {
 // a document first closes the old one. One that still has the old one is taking a backup or a lock.
 func (j *Judge) isPartOfOfficeSave(opened *Handle, e tree.File, stale bool) bool {
 	holds := func(h *Handle) bool { return h != opened && h.Opener == opened.Opener && h.Writable() }
-	holdsOld := func(h *Handle) bool {
-		return holds(h) && h.Inode.Orphan().wasReplaced() && h.Inode.Orphan().Entry == e.ID
-	}
 	save := officeSave{opened.Opener, e.Key}
 	// It will let go of the document and open it again, and a revision may arrive in between. It may then hold that one, unread.
-	if (anyOf(opened.Inode.Handles(), holds) || stale && anyOf(j.core.Handles(), holdsOld)) && j.isOpenInOffice(e) {
+	if (anyOf(opened.Inode.Handles(), holds) || stale && j.holdsOld(opened.Opener, e)) && j.isOpenInOffice(e) {
 		maps.DeleteFunc(j.saving, func(_ officeSave, since time.Time) bool { return time.Since(since) >= officeSaveTime })
 		j.saving[save] = time.Now()
 	}
 	return stale && time.Since(j.saving[save]) < officeSaveTime
+}
+
+func (j *Judge) holdsOld(p Process, e tree.File) bool {
+	return anyOf(j.core.Handles(), func(h *Handle) bool {
+		return h.Opener == p && h.Writable() && h.Inode.Orphan().wasReplaced() && h.Inode.Orphan().Entry == e.ID
+	})
 }

@@ -44,6 +44,7 @@ func (j *Judge) OpenToRead(h *Handle) (isWatched bool) {
 		case j.isPartOfOfficeSave(h, e, stale), stale && w.hidesLastSave():
 		case stale && size > 0 && !isWatched:
 			j.rereadings[h], isWatched = program.Reread(t, string(e.Place.GetName()), size), true
+			j.rereadings[h].HoldsOld = j.holdsOld(h.Opener, e)
 		default:
 			j.noteRead(program, n, e.Place, t)
 			h.isWatched = h.isWatched || h.Writable() && size > 0 && j.seen.IsAnyoneStale(t)

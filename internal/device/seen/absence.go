@@ -1,6 +1,7 @@
 package seen
 
 import (
+	"cmp"
 	"slices"
 	"time"
 )
@@ -26,8 +27,7 @@ type miss struct {
 	foundAt    int64 // When it first found the file since. That may be a step of the call that overwrites it.
 	isRepeated bool
 	pause      int64 // The last between its searches.
-
-	isOfDirectory bool // See Table.Descend.
+	standsAt   int64 // An earlier search that still counts, since the program itself has taken away what came after it.
 }
 
 // knowsBetter reports whether a program that finds the file once more had taken note of it before. A library
@@ -55,6 +55,7 @@ func (t *Table) addMiss(path uint64, m *miss) {
 		if m.isRepeated, m.pause = true, misses[i].pause; m.at-misses[i].at >= leastPause {
 			m.pause = m.at - misses[i].at
 		}
+		m.standsAt = misses[i].standsAt
 		misses = slices.Delete(misses, i, i+1)
 	}
 	if len(misses) >= maxMisses {
@@ -88,7 +89,7 @@ func (t *Table) Descend(process Process, path uint64, above []uint64) {
 				searcher.descended = map[uint64]int64{}
 			}
 			searcher.descended[path] = m.at
-			t.addMiss(path, &miss{program: searcher, at: m.at, isOfDirectory: true})
+			t.addMiss(path, &miss{program: searcher, at: m.at})
 		}
 	}
 }
@@ -119,25 +120,23 @@ func (p *Program) Fill(path uint64) {
 	}
 }
 
+// Remove runs before p takes a file from a path, as a linker does to make it anew. That alone is how a trigger is used, and stands.
+func (p *Program) Remove(path uint64) {
+	misses, _ := p.table.misses.Peek(path)
+	for _, m := range misses {
+		if m.program == p {
+			m.standsAt = m.at
+		}
+	}
+}
+
 // Create runs before p writes over the target. If p found no file there, or one whose command
 // it is did, as in `[ -e f ] || cp template f` and in make, it is stale on what has come since.
 // A search outweighs what the searcher's ancestors have read, as a read of its own would.
 func (p *Program) Create(t Target) {
-	p.heedMisses(t, func(*miss) bool { return true })
-	p.Fill(t.Path)
-}
-
-// Remove is Create for a deletion or a move. A search for a directory does not count: whoever makes one for others to fill may clear it away.
-func (p *Program) Remove(t Target) {
-	if !p.Stale(t, Replace) {
-		p.heedMisses(t, func(m *miss) bool { return !m.isOfDirectory && !m.knowsBetter(p.table.now()) })
-	}
-}
-
-func (p *Program) heedMisses(t Target, counts func(*miss) bool) {
 	misses, _ := p.table.misses.Peek(t.Path)
 	binds := func(m *miss) bool {
-		if t.Arrived <= m.at || !counts(m) || m.program != p && (m.foundAt != 0 || !p.isCommandOf(m.program)) {
+		if t.Arrived <= cmp.Or(m.standsAt, m.at) || m.program != p && (m.foundAt != 0 || !p.isCommandOf(m.program)) {
 			return false
 		}
 		informant, _ := p.informantBelow(m.program.parent, t)
@@ -145,8 +144,8 @@ func (p *Program) heedMisses(t Target, counts func(*miss) bool) {
 	}
 	if t.Theirs != 0 && slices.ContainsFunc(misses, binds) {
 		p.put(t, Record{})
-		p.Fill(t.Path)
 	}
+	p.Fill(t.Path)
 }
 
 // hasCommandRead reports whether p is a shell, one of whose commands has read what the target now holds.

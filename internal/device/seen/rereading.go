@@ -22,6 +22,8 @@ type Rereading struct {
 	readAt          int64
 	isBackup        bool
 	hasFailed       bool
+	// HoldsOld says that its program still has the replaced revision open for writing, as an editor in mid-save does.
+	HoldsOld bool
 }
 
 // Reread follows an open of a target on which p is stale. name is the last in its path.
@@ -80,7 +82,7 @@ func (r *Rereading) record() {
 	case r.isGlance(r.readTo):
 		r.program.Glance(r.target)
 	default:
-		if r.program.Read(r.target); r.program.outlet() == hidden { // It may have been for a backup, so its save is marked.
+		if r.program.Read(r.target); r.HoldsOld || r.program.outlet() == hidden { // It may have been for a backup, so its save is marked.
 			r.program.Glance(r.target)
 		}
 		if r.program.info.BacksUp && len(r.program.info.streams()) == 0 {
@@ -110,8 +112,10 @@ var backupEnding = regexp.MustCompile(`(?i)^[^a-z]*(~|bak|backup|old|orig)[^a-z]
 func (r *Rereading) hasBackupOpen() bool {
 	for _, open := range r.program.info.descriptors() {
 		name := path.Base(open)
-		if at := strings.LastIndex(name, r.name); at >= 0 && backupEnding.MatchString(name[at+len(r.name):]) {
-			return true
+		for _, start := range []string{r.name, strings.TrimSuffix(r.name, path.Ext(r.name))} {
+			if at := strings.LastIndex(name, start); at >= 0 && name != r.name && backupEnding.MatchString(name[at+len(start):]) {
+				return true
+			}
 		}
 	}
 	return false
