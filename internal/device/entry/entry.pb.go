@@ -906,16 +906,17 @@ type Draft struct {
 	InPlace       bool     `protobuf:"varint,6,opt,name=in_place,json=inPlace,proto3" json:"in_place,omitempty"` // It changed saved bytes.
 	Held          string   `protobuf:"bytes,8,opt,name=held,proto3" json:"held,omitempty"`                       // Why, once it is held.
 	Recovery      Recovery `protobuf:"varint,50,opt,name=recovery,proto3,enum=vouch.entry.Recovery" json:"recovery,omitempty"`
-	BuiltOn       bool     `protobuf:"varint,51,opt,name=built_on,json=builtOn,proto3" json:"built_on,omitempty"`  // It was written to while held, or through several handles, so it may hold finished saves.
-	Appended      bool     `protobuf:"varint,52,opt,name=appended,proto3" json:"appended,omitempty"`               // While held, it was only appended to.
-	Closed        bool     `protobuf:"varint,55,opt,name=closed,proto3" json:"closed,omitempty"`                   // Its writers have closed it, and their fate is awaited.
-	Turn          uint64   `protobuf:"varint,58,opt,name=turn,proto3" json:"turn,omitempty"`                       // The one that it keeps meanwhile.
-	Writer        []byte   `protobuf:"bytes,56,opt,name=writer,proto3" json:"writer,omitempty"`                    // The name of the program that wrote last, if that is known.
-	Unread        bool     `protobuf:"varint,60,opt,name=unread,proto3" json:"unread,omitempty"`                   // It destroys a colleague's content, which its program was not seen to read.
-	Sittings      uint32   `protobuf:"varint,170,opt,name=sittings,proto3" json:"sittings,omitempty"`              // How often programs have come back to write to it while it was held.
-	Unmarked      bool     `protobuf:"varint,57,opt,name=unmarked,proto3" json:"unmarked,omitempty"`               // The close that marked it as finished turned out not to be its end.
-	Misgivings    []string `protobuf:"bytes,23,rep,name=misgivings,proto3" json:"misgivings,omitempty"`            // The reasons to mark it, from before it could come back from a crash as a save.
-	BegunBy       uint64   `protobuf:"varint,180,opt,name=begun_by,json=begunBy,proto3" json:"begun_by,omitempty"` // When the program that first wrote it started, since the machine did. Zero if that is not known.
+	BuiltOn       bool     `protobuf:"varint,51,opt,name=built_on,json=builtOn,proto3" json:"built_on,omitempty"`          // It was written to while held, or through several handles, so it may hold finished saves.
+	Appended      bool     `protobuf:"varint,52,opt,name=appended,proto3" json:"appended,omitempty"`                       // While held, it was only appended to.
+	Closed        bool     `protobuf:"varint,55,opt,name=closed,proto3" json:"closed,omitempty"`                           // Its writers have closed it, and their fate is awaited.
+	Turn          uint64   `protobuf:"varint,58,opt,name=turn,proto3" json:"turn,omitempty"`                               // The one that it keeps meanwhile.
+	Writer        []byte   `protobuf:"bytes,56,opt,name=writer,proto3" json:"writer,omitempty"`                            // The name of the program that wrote last, if that is known.
+	Unread        bool     `protobuf:"varint,60,opt,name=unread,proto3" json:"unread,omitempty"`                           // It destroys a colleague's content, which its program was not seen to read.
+	Sittings      uint32   `protobuf:"varint,170,opt,name=sittings,proto3" json:"sittings,omitempty"`                      // How often programs have come back to write to it while it was held.
+	Unmarked      bool     `protobuf:"varint,57,opt,name=unmarked,proto3" json:"unmarked,omitempty"`                       // The close that marked it as finished turned out not to be its end.
+	Misgivings    []string `protobuf:"bytes,23,rep,name=misgivings,proto3" json:"misgivings,omitempty"`                    // The reasons to mark it, from before it could come back from a crash as a save.
+	OfNewFile     bool     `protobuf:"varint,195,opt,name=of_new_file,json=ofNewFile,proto3" json:"of_new_file,omitempty"` // Its inode was made for it, so its entry's last save is that of another, which had the name.
+	BegunBy       uint64   `protobuf:"varint,180,opt,name=begun_by,json=begunBy,proto3" json:"begun_by,omitempty"`         // When the program that first wrote it started, since the machine did. Zero if that is not known.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1067,6 +1068,13 @@ func (x *Draft) GetMisgivings() []string {
 		return x.Misgivings
 	}
 	return nil
+}
+
+func (x *Draft) GetOfNewFile() bool {
+	if x != nil {
+		return x.OfNewFile
+	}
+	return false
 }
 
 func (x *Draft) GetBegunBy() uint64 {
@@ -1577,7 +1585,7 @@ const file_entry_proto_rawDesc = "" +
 	"\x06parent\x18\x02 \x01(\fR\x06parent\x12\x16\n" +
 	"\x06blocks\x18\x03 \x03(\rR\x06blocks\x12 \n" +
 	"\voverwritten\x18\x04 \x01(\bR\voverwritten\x12\x16\n" +
-	"\x06synced\x18\x05 \x01(\bR\x06synced\"\x80\x04\n" +
+	"\x06synced\x18\x05 \x01(\bR\x06synced\"\xa1\x04\n" +
 	"\x05Draft\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x121\n" +
 	"\n" +
@@ -1599,7 +1607,8 @@ const file_entry_proto_rawDesc = "" +
 	"\bunmarked\x189 \x01(\bR\bunmarked\x12\x1e\n" +
 	"\n" +
 	"misgivings\x18\x17 \x03(\tR\n" +
-	"misgivings\x12\x1a\n" +
+	"misgivings\x12\x1f\n" +
+	"\vof_new_file\x18\xc3\x01 \x01(\bR\tofNewFile\x12\x1a\n" +
 	"\bbegun_by\x18\xb4\x01 \x01(\x04R\abegunByJ\x04\b\a\x10\b\"\xcc\x01\n" +
 	"\x06Queued\x12\x19\n" +
 	"\x02op\x18\x01 \x01(\v2\t.vouch.OpR\x02op\x12\x14\n" +

@@ -261,6 +261,7 @@ func (m *Draft) CloneVT() *Draft {
 	r.Unread = m.Unread
 	r.Sittings = m.Sittings
 	r.Unmarked = m.Unmarked
+	r.OfNewFile = m.OfNewFile
 	r.BegunBy = m.BegunBy
 	if rhs := m.Attributes; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *model.Attributes }); ok {
@@ -845,6 +846,9 @@ func (this *Draft) EqualVT(that *Draft) bool {
 		return false
 	}
 	if this.BegunBy != that.BegunBy {
+		return false
+	}
+	if this.OfNewFile != that.OfNewFile {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1939,6 +1943,18 @@ func (m *Draft) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.OfNewFile {
+		i--
+		if m.OfNewFile {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0xc
+		i--
+		dAtA[i] = 0x98
+	}
 	if m.BegunBy != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BegunBy))
 		i--
@@ -3021,6 +3037,9 @@ func (m *Draft) SizeVT() (n int) {
 	}
 	if m.BegunBy != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.BegunBy))
+	}
+	if m.OfNewFile {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5465,6 +5484,26 @@ func (m *Draft) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 195:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OfNewFile", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.OfNewFile = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

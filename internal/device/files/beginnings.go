@@ -14,7 +14,7 @@ import (
 // isBeginning reports whether an entry's last save is none for the next name that its inode gets.
 // A writer that was killed may still have a temporary file open as its script renames that.
 func isBeginning(e *file) bool {
-	return e.Draft != nil && (e.Draft.Held != "" || e.Agreed == nil || settle.IsTemporary(string(e.Agreed.Place.Name)))
+	return e.Draft != nil && (e.Draft.Held != "" || e.Draft.OfNewFile || e.Agreed == nil || settle.IsTemporary(string(e.Agreed.Place.Name)))
 }
 
 // noteBeginning runs before an entry's inode is moved to another name.
@@ -31,22 +31,22 @@ func makeBeginning(e *file) {
 }
 
 // mayPutDraftInPlace reports what may be the last step of an unfinished save whose temporary file has been sent. As a move, it would show the beginning.
-// A file that was moved to its temporary name was whole before.
+// A file that was moved to its temporary name was whole before. A new file that has only taken over a name has no save at all.
 func (c *Core) mayPutDraftInPlace(e *file, to *wire.Place) bool {
 	if e.Agreed == nil || e.Draft == nil || settle.IsTemporary(string(to.Name)) || !settle.IsTemporary(string(e.Agreed.Place.Name)) {
-		return false
+		return e.Agreed != nil && e.Draft.GetOfNewFile()
 	}
 	work := c.workOn(e.key)
-	return work.MovedSeq <= work.WroteSeq
+	return e.Draft.OfNewFile || work.MovedSeq <= work.WroteSeq
 }
 
 // putsDraftInPlace is sure of it. What was sent is deleted for everyone, so it must have been written here, under a name that plainly led to this one.
 func (c *Core) putsDraftInPlace(e *file, to *wire.Place) bool {
-	if !c.mayPutDraftInPlace(e, to) || e.Saved.GetForeign() {
+	if !c.mayPutDraftInPlace(e, to) {
 		return false
 	}
 	sent := e.Agreed.Place.Name
-	return sharing.IsWorkingName(string(sent), false) || bytes.Contains(sent, to.Name)
+	return e.Draft.OfNewFile || !e.Saved.GetForeign() && (sharing.IsWorkingName(string(sent), false) || bytes.Contains(sent, to.Name))
 }
 
 // dropBeginning goes back to what a name had before, once the draft that came with a beginning has been given up.

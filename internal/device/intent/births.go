@@ -29,6 +29,7 @@ func (j *Judge) birthOf(e tree.File) birth {
 func (j *Judge) Create(h *Handle, mode fs.FileMode) {
 	likeMkstemp := h.Flags&(os.O_RDWR|os.O_EXCL) == os.O_RDWR|os.O_EXCL && mode.Perm() == 0o600
 	j.births.Add(h.Inode.Number(), birth{tick: j.tick(), author: j.Program(h.Opener), unique: likeMkstemp})
+	h.Inode.Draft().OfNewFile = j.savedOf(h.Inode) != nil
 	j.judgeWriter(h.Opener, h, seen.Replace)
 	h.noteWriter(h.Opener)
 }

@@ -225,7 +225,7 @@ func (r *run) adoptAsIgnored(found *finding) bool {
 		place := tree.PlaceIn(e.ID, name)
 		switch e = r.core.At(r.folder, place); {
 		case e.Entry == nil:
-			e = r.core.AdoptIgnored(r.folder, place, kind, stored, kind != wire.Kind_DIRECTORY || r.wasIgnored(path.Join(names[:i+1]...), true))
+			e = r.core.AdoptIgnored(r.folder, place, kind, stored, true)
 		case e.Kind != kind || kind == wire.Kind_FILE && (!e.Ignored || e.Draft != nil):
 			return false
 		case kind != wire.Kind_DIRECTORY:
