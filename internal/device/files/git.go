@@ -7,6 +7,7 @@ import (
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 
 	"vouch/internal/device/entry"
+	"vouch/internal/device/intent"
 	"vouch/internal/device/seen"
 	"vouch/internal/wire"
 )
@@ -34,7 +35,11 @@ func (c *Core) newRefreshed() *simplelru.LRU[key, refreshed] {
 
 // keepsRefresh runs before a program renames a file over another. It reports whether that was such a rewrite, and is done.
 func (c *Core) keepsRefresh(p Process, lock, index *file) bool {
-	if index == nil || string(lock.Place.Name) != "index.lock" || string(index.Place.Name) != "index" || lock.Kind != wire.Kind_FILE {
+	if index != nil && intent.OnlyRefreshes(view{c}, lock.view(), index.view()) {
+		c.unlink(lock)
+		c.invalidate(index, index.Place)
+		return true
+	} else if index == nil || string(lock.Place.Name) != "index.lock" || string(index.Place.Name) != "index" || lock.Kind != wire.Kind_FILE {
 		return false
 	}
 	shared := c.intent.TargetOf(index.view())

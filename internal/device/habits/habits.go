@@ -34,6 +34,8 @@ const (
 	IsMercurial
 	// Views has the text that it reads for its output.
 	Views
+	// Summarises has none of that text in its output.
+	Summarises
 	// ShowsText is started by a person in order to see a file's text.
 	ShowsText
 	// BacksUp is an editor that may copy a file just before it saves that.
@@ -109,6 +111,7 @@ var table = map[Habit]string{
 	IsGit:             "git git-upload-pack",
 	IsMercurial:       "hg",
 	Views:             viewers,
+	Summarises:        "wc md5sum sha1sum sha224sum sha256sum sha384sum sha512sum b2sum b3sum xxhsum cksum sum file cmp identify ffprobe",
 	ShowsText:         viewers + " " + editorsThatBackUp + " view vimdiff micro hx kak joe mcedit diff sdiff colordiff meld",
 	BacksUp:           editorsThatBackUp,
 	Copies:            "cp mv install rsync scp dd sort tar bsdtar zip 7z 7za 7zz convert magick ffmpeg",

@@ -174,7 +174,7 @@ func (t *Table) Describe(p vfs.Process) (info vfs.ProcessInfo, alive bool) {
 		info.OnlyLooks, info.ServesFetch = habits.OnlyLooks(stat.name, habits.Verb(words)), habits.ServesFetch(habits.Verb(words))
 	}
 	info.BacksUp, info.IsViewer, info.ShowsText = habits.BacksUp.Of(name), habits.Views.Of(name), habits.ShowsText.Of(name)
-	info.Copies, info.Compares = habits.Copies.Of(name), habits.Compares.Of(name)
+	info.Copies, info.Compares, info.Summarises = habits.Copies.Of(name), habits.Compares.Of(name), habits.Summarises.Of(name)
 	if info.IsShell {
 		info.ComesToRead = func() bool { return t.comesToRead(p) }
 	} else {

@@ -125,6 +125,7 @@ func (p *Program) Read(t Target) {
 	p.noteViewing(t)
 	for _, l := range p.listeners() {
 		switch old, knows := l.own(t); {
+		case p.info.Summarises && old.Source == ByReading:
 		case l.substitutes && (knows || len(l.byPath) < MaxRecords/2): // It may hand that to its next command.
 			l.put(t, recordOf(t, ByReading))
 		case !knows && len(l.byPath) < MaxRecords/2:

@@ -28,6 +28,7 @@ type ProcessInfo struct {
 	ServesFetch      bool    // It is git, reading a repository for a fetch or a clone.
 	BacksUp          bool    // It is an editor that may copy a file just before it saves that.
 	IsViewer         bool    // It puts what it reads before a person, as a pager does.
+	Summarises       bool    // Its output has none of the text that it reads, as that of wc.
 	ShowsText        bool    // It is a viewer, an editor or diff.
 	Copies           bool    // It writes what it reads to a file that it names, as cp and tar do.
 	Compares         bool    // It also reads what it is about to replace, and keeps nothing of that.
