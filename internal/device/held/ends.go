@@ -21,6 +21,7 @@ type Shape struct {
 	head string
 	// isBlank has zeros at both ends, as room that was reserved and never filled does.
 	isBlank bool
+	isList  bool // It is text, and could be a manifest.
 }
 
 // ShapeOf finds no format in what cannot be read.
@@ -39,7 +40,7 @@ func shapeBy(check func(io.ReaderAt, int64) (format.Finding, error), r io.Reader
 	if err == nil && (found.Format != "" || size < format.Telling) {
 		head, _ = io.ReadAll(io.NewSectionReader(r, 0, min(size, format.Telling)))
 	}
-	return Shape{found, size, string(head), found.Format == "" && size > 0 && hasZerosAt(r, 0, size) && hasZerosAt(r, max(0, size-blankSpan), size)}
+	return Shape{found, size, string(head), found.Format == "" && size > 0 && hasZerosAt(r, 0, size) && hasZerosAt(r, max(0, size-blankSpan), size), isList(r, size)}
 }
 
 const (

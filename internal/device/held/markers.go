@@ -1,6 +1,7 @@
 package held
 
 import (
+	"io"
 	"slices"
 	"strings"
 
@@ -15,6 +16,7 @@ const (
 	// maxMarkers have their marks taken back. Any more keep them.
 	maxMarkers = 4096
 	maxMarker  = 64 << 10
+	maxList    = 16 << 20
 	// namedHolds are as many as a mark has room for.
 	namedHolds = 3
 )
@@ -28,9 +30,23 @@ type Hold struct {
 	markers []func()
 }
 
-// MayBeMarker leaves out a log, and what is large or of a known format, as the next frames of a render are.
+// MayBeMarker leaves out a log, and what is large and no text, or of a known format, as the next frames of a render are.
 func (s Shape) MayBeMarker(name string) bool {
-	return s.size <= maxMarker && s.End == format.Unknown && !strings.HasSuffix(name, ".log")
+	return (s.size <= maxMarker || s.isList) && s.End == format.Unknown && !strings.HasSuffix(name, ".log")
+}
+
+// MayBeRenamedMarker is MayBeMarker for a file that has only been given a name.
+func MayBeRenamedMarker(name string, size uint64) bool {
+	return Shape{size: int64(size)}.MayBeMarker(name)
+}
+
+func isList(r io.ReaderAt, size int64) bool {
+	if size <= maxMarker || size > maxList {
+		return false
+	}
+	start := make([]byte, 512)
+	_, err := r.ReadAt(start, 0)
+	return err == nil && !slices.ContainsFunc(start, func(b byte) bool { return b < '\t' })
 }
 
 // MarkAfter marks a save that may be the marker of some held files, until each has been released.

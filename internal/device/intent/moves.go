@@ -97,6 +97,9 @@ func (m *Move) End(e tree.File) {
 			m.Mover.KeepCopy(m.from, to)
 		}
 	}
+	if !m.isSave && m.Evidence.Step != settle.Backup {
+		m.j.noteNamed(m.Mover, e)
+	}
 	if m.isSave && (m.born.unique || settle.IsTemporary(m.fromName)) {
 		m.born.author.Forget(m.from)
 	}

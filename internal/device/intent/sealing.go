@@ -112,6 +112,14 @@ func (j *Judge) HeldLate(n Inode) {
 	}
 }
 
+// noteNamed runs once a program, if any, has made a link or moved a file. Either may be a marker.
+func (j *Judge) noteNamed(program *seen.Program, e tree.File) {
+	n := j.core.InodeOf(e.Key)
+	if len(j.ledger.Holds()) > 0 && program != nil && n != nil && !e.IsDir() && e.Draft == nil && held.MayBeRenamedMarker(string(e.Place.Name), e.Saved.GetContent().GetSize()) {
+		j.noteMarker(aftermath.Save{Key: e.Key, Inode: n.Number(), Writer: program, Mark: j.core.Marker(n)})
+	}
+}
+
 // noteMarker takes a save that may be one.
 func (j *Judge) noteMarker(save aftermath.Save) {
 	if len(j.ledger.Holds()) == 0 || save.Writer.IsVersionControl() {

@@ -66,12 +66,15 @@ func (t *Table) addMiss(path uint64, m *miss) {
 	t.misses.Add(path, append(misses, m))
 }
 
-// MakeName runs as a directory or a link is made, and takes back the kernel's own search for that name. No other comes in between.
-func (t *Table) MakeName(path uint64) {
+// MakeName runs as a directory or a link is made, and takes back the kernel's own search for that name. No other comes in between,
+// so it tells who the maker is.
+func (t *Table) MakeName(path uint64) (maker *Program) {
 	if misses, _ := t.misses.Peek(path); len(misses) > 0 {
 		last := misses[len(misses)-1]
 		t.dropMisses(path, func(m *miss) bool { return m == last && !m.isRepeated })
+		return last.program
 	}
+	return nil
 }
 
 // Descend runs before a process finds or writes a file. Each search for a directory above
