@@ -48,6 +48,9 @@ const (
 	minPageSize = 512
 )
 
+// MayBeOne reports a size that only a file's header tells from a database's.
+func MayBeOne(size uint64) bool { return size%minPageSize == 0 }
+
 // start returns a file's first bytes.
 func (f *File) start() (start []byte, readable bool) {
 	start = make([]byte, min(f.Size, headerSize))

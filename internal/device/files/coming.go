@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"vouch/internal/device/content"
+	"vouch/internal/device/database"
 	"vouch/internal/device/entry"
 	"vouch/internal/device/fetch"
 	"vouch/internal/device/order"
@@ -156,7 +157,11 @@ func (c *Core) leaveOnDemand(e *file) {
 
 // openShown is openBytes for a program's open. The core is unlocked meanwhile if the bytes are still coming.
 func (c *Core) openShown(n *node) error {
-	if err := c.openBytes(n); err != nil || n.work != nil || n.version == nil || !c.savedOf(n).GetComing() {
+	err := c.openBytes(n)
+	if saved := c.savedOf(n); err == nil && saved.GetPartial() && n.openForWriting() && c.Connected() && database.MayBeOne(saved.Content.GetSize()) {
+		_ = c.fetchStart(n) // Without its header it is taken for a database.
+	}
+	if err != nil || n.work != nil || n.version == nil || !c.savedOf(n).GetComing() {
 		return err
 	}
 	if c.savedOf(n).Content.GetSize() <= wire.BlockSize {
@@ -211,16 +216,24 @@ func (c *Core) awaitDownload(n *node) {
 	}
 }
 
-// fetchFirstBlock keeps an open that can read nothing, or cannot be recorded, from costing the file its last whole revision.
-func (c *Core) fetchFirstBlock(n *node) error {
+func (c *Core) fetchStart(n *node) error {
 	if n.version == nil {
 		return nil
 	}
 	version := n.version.Retain()
 	c.unlock()
+	defer c.mu.Lock()
+	defer version.Close()
 	_, err := version.ReadAt(c.ctx, make([]byte, 1), 0)
-	version.Close()
-	c.mu.Lock()
+	return err
+}
+
+// fetchFirstBlock keeps an open that can read nothing, or cannot be recorded, from costing the file its last whole revision.
+func (c *Core) fetchFirstBlock(n *node) error {
+	if n.version == nil {
+		return nil
+	}
+	err := c.fetchStart(n)
 	if e := c.entryOf(n); e != nil && !order.MayGoBack(e.Entry) {
 		err = nil // It has come, or been opened, meanwhile.
 	}

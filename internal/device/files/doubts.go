@@ -22,7 +22,7 @@ func (c *Core) markDoubt(e *file, reason string) {
 
 // sendDoubt has a mark leave with the save, or else as a change of attributes.
 func (c *Core) sendDoubt(e *file, mark *wire.Doubt) {
-	if e.Saved != nil && e.Kind == wire.Kind_FILE {
+	if e.Saved != nil && !e.isDir() {
 		e.Saved.Doubt, e.AttributesUnsent = mark, e.AttributesUnsent || e.Unsent == nil
 		c.save(e)
 	}

@@ -1,6 +1,7 @@
 package files_test
 
 import (
+	"os"
 	"slices"
 	"syscall"
 	"testing"
@@ -141,4 +142,18 @@ func TestAMarkerFollowsADeletionThatAwaitsItsDownload(t *testing.T) {
 			require.NotContains(t, b.tree(), moved)
 		})
 	}
+}
+
+func TestAnOpenFileOnDemandIsNoDatabaseForLackingItsHeader(t *testing.T) {
+	inBubble(t, func(t *testing.T, s *servers) {
+		a, b := s.join("a"), s.join("b")
+		b.write("frames", noise(1, 8<<20))
+		settle(b, a)
+		_, err := a.Evict("shared/frames", nil)
+		require.NoError(t, err)
+		defer a.as(newEditor()).open("frames", os.O_RDWR).close()
+		b.write("frames", "take 2")
+		settle(b, a)
+		require.Equal(t, tree{"frames": "take 2"}, brief(a.tree()))
+	})
 }

@@ -1,7 +1,6 @@
 package files
 
 import (
-	"errors"
 	"fmt"
 	"maps"
 	"strings"
@@ -78,7 +77,7 @@ func (c *Core) syncIndex() error {
 	var wasHalted bool
 	c.locked(func() { round, ops, wasHalted = c.beginSync(), c.lastPosition, c.halted })
 	err := c.index.Sync()
-	c.refusal.Store(uintptr(errnoOf(err)))
+	c.refusal.Store(uintptr(rounds.ErrnoOf(err)))
 	halted, shownUnsynced := err != nil || !c.index.Reserve(), false
 	if wasHalted && !halted {
 		done := c.expectBacklog()
@@ -97,25 +96,13 @@ func (c *Core) syncIndex() error {
 	return err
 }
 
-func errnoOf(err error) syscall.Errno {
-	switch {
-	case err == nil:
-		return 0
-	case errors.Is(err, syscall.ENOSPC), errors.Is(err, syscall.EDQUOT):
-		return syscall.ENOSPC
-	case errors.Is(err, syscall.EMFILE), errors.Is(err, syscall.ENFILE):
-		return 0 // That passes, and the disk is well.
-	}
-	return syscall.EIO
-}
-
 // Refusal returns the error for a change that only the index would hold, while that
 // cannot be written, or zero. A full disk still takes deletions, which are what ends that.
 func (c *Core) Refusal(deletes bool) syscall.Errno {
 	if errno := syscall.Errno(c.refusal.Load()); errno == 0 || errno == syscall.ENOSPC && deletes {
 		return 0
 	}
-	return errnoOf(c.index.Sync()) // The next round may be a second away, and the disk well again.
+	return rounds.ErrnoOf(c.index.Sync()) // The next round may be a second away, and the disk well again.
 }
 
 func (c *Core) setHalted(halted bool) {

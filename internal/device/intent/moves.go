@@ -92,7 +92,7 @@ func (m *Move) End(e tree.File) {
 	if m.carried(); e.Kind == wire.Kind_FILE {
 		to := m.j.TargetOf(e)
 		if m.Mover.Move(m.from, to, m.judged.settled && !m.wasStale); m.backsUp {
-			m.Mover.Take(to)
+			m.Mover.TakeFrom(m.from, to)
 		} else if m.wasStale && m.Evidence.Step == settle.Move {
 			m.Mover.KeepCopy(m.from, to)
 		}

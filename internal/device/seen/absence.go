@@ -133,6 +133,14 @@ func (p *Program) Remove(path uint64) {
 	}
 }
 
+// TakeFrom is Take for a file that p has moved aside. That tells nothing of one which came after its search.
+func (p *Program) TakeFrom(from, to Target) {
+	misses, _ := p.table.misses.Peek(from.Path)
+	if from.Theirs == 0 || !slices.ContainsFunc(misses, func(m *miss) bool { return m.program == p && from.Arrived > m.standsAt }) {
+		p.Take(to)
+	}
+}
+
 // Create runs before p writes over the target. If p found no file there, or one whose command
 // it is did, as in `[ -e f ] || cp template f` and in make, it is stale on what has come since.
 // A search outweighs what the searcher's ancestors have read, as a read of its own would.
