@@ -29,6 +29,11 @@ func TestTheModeThatShowsALockNeverBecomesTheFiles(t *testing.T) {
 			editor.write("f", "new")
 			require.NoError(editor.t, editor.setAttr("f", readOnly))
 		}, 0o644},
+		"by another program's save": {func(a, _ *member) {
+			a.write("f.tmp", "new")
+			require.NoError(a.t, a.setAttr("f.tmp", readOnly))
+			a.rename("f.tmp", "f")
+		}, 0o444},
 		"by a person": {func(a, _ *member) { require.NoError(a.t, a.setAttr("f", readOnly)) }, 0o444},
 	} {
 		inBubble(t, func(t *testing.T, s *servers) {
@@ -110,4 +115,16 @@ func TestAStalePatchSwapsNoBytesBeneathAnotherProgram(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestLinksThatSyncHasPartedShareNoLock(t *testing.T) {
+	inBubble(t, func(t *testing.T, s *servers) {
+		a, b := s.join("a"), s.join("b")
+		b.play("w f;s;w f;s")
+		a.play("ln f g;s")
+		b.play("u f;s")
+		first, _ := a.LineageOf(a.open("f", os.O_RDONLY).handle)
+		second, _ := a.LineageOf(a.open("g", os.O_RDONLY).handle)
+		require.NotEqual(t, first, second)
+	})
 }

@@ -1,6 +1,7 @@
 package files_test
 
 import (
+	"errors"
 	"os"
 	"slices"
 	"syscall"
@@ -11,6 +12,7 @@ import (
 
 	"vouch/internal/device/files"
 	"vouch/internal/sim/faultdisk"
+	"vouch/internal/testbed/known"
 	"vouch/internal/wire"
 )
 
@@ -155,5 +157,27 @@ func TestAnOpenFileOnDemandIsNoDatabaseForLackingItsHeader(t *testing.T) {
 		b.write("frames", "take 2")
 		settle(b, a)
 		require.Equal(t, tree{"frames": "take 2"}, brief(a.tree()))
+	})
+}
+
+func TestADeviceThatReturnsWithAFullDiskShowsNoMarkerBesideOldData(t *testing.T) {
+	inBubble(t, func(t *testing.T, s *servers) {
+		a, b := s.join("a"), s.join("b")
+		b.write("cut", "old")
+		settle(b, a)
+		a.stallDownloads()
+		b.play("w cut;md DONE;s")
+		a.disconnect()
+		time.Sleep(time.Minute)
+		a.disk.Fill(0)
+		a.play("md d;s")
+		a.connect()
+		time.Sleep(time.Minute)
+		var wrong error
+		if text, _ := a.tryRead("cut"); text == "old" && a.look("DONE") == nil {
+			wrong = errors.New("old data beside its marker")
+		}
+		a.disk.Heal()
+		known.Fails(t, "old data", wrong)
 	})
 }

@@ -326,7 +326,7 @@ func (c *Core) attrOf(n *node) Attr {
 		attr.Mode |= c.journals.CompanionMode(c.entryOf(n).view())
 	}
 	if c.lockAgainst(n) != nil {
-		attr.Mode = c.locks.Mask(c.entryOf(n).shared(), attr.Mode)
+		attr.Mode &^= 0o222 // So that an editor opens it read-only, before any work is done.
 	}
 	return attr
 }

@@ -8,6 +8,7 @@ import (
 	"syscall"
 
 	"vouch/internal/device/entry"
+	"vouch/internal/device/rounds"
 	"vouch/internal/device/tree"
 	"vouch/internal/wire"
 )

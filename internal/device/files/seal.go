@@ -240,9 +240,9 @@ func (c *Core) withdraw(e *file) {
 
 // retireNode has the kernel get a new node for an entry, since it caches pages by node.
 func (c *Core) retireNode(e *file) {
-	lineage := e.Lineage
+	var lineage uint64
 	if e.Link == 0 { // A lock from an earlier client has no handle.
-		lineage = cmp.Or(lineage, e.inode())
+		lineage = cmp.Or(e.Lineage, e.inode())
 	}
 	if n := c.byEntry[e.key]; n != nil && (len(n.handles) > 0 || n.lingers()) {
 		lineage = uint64(n.lineage)

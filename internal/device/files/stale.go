@@ -20,7 +20,7 @@ func (c *Core) noteSaveBy(program *seen.Program, e *file, saved *entry.Stored, o
 	if staleParent == nil {
 		staleParent = c.intent.ParentInCopy(program, e.view())
 	}
-	saved.Attributes = c.locks.Unmask(e.view(), saved.Attributes)
+	saved.Attributes = c.locks.Unmask(program, e.view(), saved.Attributes)
 	c.intent.Save(program, e.view(), func() { c.noteSave(e, saved, op, staleParent, known) })
 	e.ByVersionControl = e.Unsent != nil && program.IsVersionControl()
 	c.moves().Saved(e.view())

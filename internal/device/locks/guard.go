@@ -45,7 +45,7 @@ type Guard struct {
 	tables  Tables
 	device  string
 	folders map[*tree.Folder]*guarded
-	masked  *simplelru.LRU[tree.Key, []seen.Process] // The files that have shown a lock in their mode, and who opened them then.
+	masked  *simplelru.LRU[tree.Key, []seen.Process] // Who opened each file while its mode showed a lock.
 }
 
 type guarded struct {

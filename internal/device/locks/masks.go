@@ -1,7 +1,6 @@
 package locks
 
 import (
-	"io/fs"
 	"slices"
 
 	"vouch/internal/device/seen"
@@ -17,34 +16,30 @@ const (
 	maxOpeners = 16
 )
 
-// Mask returns the mode that a locked file shows, so that an editor opens it read-only before any work is done.
-func (g *Guard) Mask(k tree.Key, mode fs.FileMode) fs.FileMode {
-	if _, isKnown := g.masked.Get(k); !isKnown {
-		g.masked.Add(k, nil)
-	}
-	return mode &^ writeBits
-}
-
 // Opened hears of each open that could read. e may be no entry.
 func (g *Guard) Opened(p seen.Process, e tree.File) {
-	if openers, isMasked := g.masked.Peek(e.Key); isMasked && g.Against(e) != nil && !slices.Contains(openers, p) {
+	if e.Entry == nil || g.Table(e.Folder).Len() == 0 || g.Against(e) == nil {
+		return
+	}
+	if openers, _ := g.masked.Peek(e.Key); !slices.Contains(openers, p) {
 		g.masked.Add(e.Key, append(openers[max(0, len(openers)+1-maxOpeners):], p))
 	}
 }
 
 // ModeBy returns the mode that a process means for a file. One that opened it while it was masked only gives back what it saw.
 func (g *Guard) ModeBy(p seen.Process, e tree.File, mode uint32) uint32 {
-	if openers, _ := g.masked.Peek(e.Key); slices.Contains(openers, p) {
-		return g.Unmask(e, &wire.Attributes{Mode: mode}).Mode
+	openers, _ := g.masked.Peek(e.Key)
+	if own := e.GetSaved().GetAttributes().GetMode(); mode == own&^writeBits && slices.Contains(openers, p) {
+		return own
 	}
 	return mode
 }
 
-// Unmask returns the attributes for a file's next save.
-func (g *Guard) Unmask(e tree.File, next *wire.Attributes) *wire.Attributes {
-	if own := e.Saved.GetAttributes().GetMode(); own&writeBits != 0 && next != nil && next.Mode == own&^writeBits && g.masked.Contains(e.Key) {
+// Unmask is ModeBy for the attributes of a save by a program, which may be nil.
+func (g *Guard) Unmask(program *seen.Program, e tree.File, next *wire.Attributes) *wire.Attributes {
+	if next != nil && g.masked.Contains(e.Key) {
 		next = next.CloneVT()
-		next.Mode = own
+		next.Mode = g.ModeBy(program.Lineage().First(), e, next.Mode)
 		g.core.ShowLock(e.Key)
 	}
 	return next

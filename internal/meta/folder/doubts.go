@@ -13,7 +13,7 @@ import (
 func (w *writer) doubtOn(previous, next *wire.Revision) *wire.Doubt {
 	writes := w.op.Verb == wire.Op_CREATE || w.op.Verb == wire.Op_WRITE
 	switch {
-	case w.format < formats.Doubts || next.Deleted || next.Kind != wire.Kind_FILE:
+	case w.format < formats.Doubts || next.Deleted || isDirectory(next) || next.Kind != wire.Kind_FILE && w.format < formats.MarkedLinks:
 		return nil
 	case !writes || !bytes.Equal(next.Id, w.op.Id):
 		return next.Doubt
