@@ -41,3 +41,20 @@ func TestUnlockDoesNotPassWhatWasStoredThroughAMapping(t *testing.T) {
 	b.Run("lock", b.Path("f")).OK()
 	require.Equal(t, "new", b.Read("f"))
 }
+
+func TestAFlockOnAFileThatWasSavedByRenameOutlastsALostIndex(t *testing.T) {
+	bed, a, _ := pair(t)
+	for _, save := range []string{"echo 1 >job", "sed -i s/1/2/ job"} {
+		sh(t, a, save)
+		bed.Sync()
+	}
+	shell := startSession(t, a, "bash", "echo answered")
+	shell.do("exec 9<job; flock 9")
+	bed.Kill(a.Name)
+	require.NoError(t, os.RemoveAll(filepath.Join(a.State, "index")))
+	bed.Restart(a.Name)
+	a.Wait()
+	require.Equal(t, "taken", sh(t, a, "flock -n job echo free || echo taken"))
+	shell.do("exec 9<&-")
+	require.Equal(t, "free", sh(t, a, "flock -w 60 job echo free"))
+}

@@ -17,7 +17,7 @@ import (
 )
 
 func TestAMarkerFollowsARenameWhateverBecomesOfEitherName(t *testing.T) {
-	for _, next := range []string{"w current", "w new;mv new current", "ln DONE current", "md current", "mv take later", "rm take", "mv take current"} {
+	for _, next := range []string{"w current", "w new;mv new current", "ln DONE current", "md current", "mv take later", "mv take current"} {
 		inBubble(t, func(t *testing.T, s *servers) {
 			a := s.join("a")
 			a.write("current", "result")
@@ -180,4 +180,15 @@ func TestADeviceThatReturnsWithAFullDiskShowsNoMarkerBesideOldData(t *testing.T)
 		a.disk.Heal()
 		known.Fails(t, "old data", wrong)
 	})
+}
+
+func TestASaveThroughAnyNameKeepsItsHistoryThoughALogIsWrittenMeanwhile(t *testing.T) {
+	for _, steps := range []string{"mv f f.1;w log;rm f.1", "mv f g;w log;rm g", "mv f f.1;w log;mv f.1 f.2;rm f.2"} {
+		inBubble(t, func(t *testing.T, s *servers) {
+			a := s.join("a")
+			a.play("w f;s")
+			a.as(newEditor()).play(steps + ";w f;s")
+			require.False(t, slices.ContainsFunc(s.revisions(), func(r *wire.Revision) bool { return r.Deleted }), steps)
+		})
+	}
 }

@@ -35,7 +35,7 @@ func (c *Core) remove(p Process, directory Node, name string, isDir bool) error 
 	if err := c.removable(e, isDir); err != nil {
 		return err
 	}
-	if !isDir && e.Vacated() && c.hasMovedForGood(p, e) || c.isReliedOn(e) {
+	if !isDir && e.Vacated() && c.hasMovedForGood(p, e) {
 		c.publish(e, true)
 		if e, err = c.child(directory, name); err != nil {
 			return err

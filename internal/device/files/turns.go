@@ -35,9 +35,9 @@ func (e *file) isFollowed() bool {
 	return e.folder.opsUpTo(e.Turn) < len(e.folder.queue.Ops) || e.folder.queue.Waiting.Follows(e.Turn)
 }
 
-// isReliedOn reports a waiting move that a marker may stand for, so that the file's next move or deletion may not replace it.
+// isReliedOn reports a waiting move that a marker may stand for, so that the file's next move may not replace it.
 func (c *Core) isReliedOn(e *file) bool {
-	return e.Vacated() && e.Turn != 0 && e.isFollowed() && !settle.IsStep(e.Agreed.Place, e.Place) && !c.leavesSync(e, e.Place) && !c.isCompanion(e)
+	return e.Vacated() && e.Turn != 0 && e.isFollowed() && settle.IsPlainMove(e.Agreed.Place, e.Place) && !c.leavesSync(e, e.Place) && !c.isCompanion(e)
 }
 
 // supersede runs as another step replaces a change that has not left. Each step of a save gets

@@ -45,8 +45,8 @@ func (s *locks) bequeath() {
 	}
 }
 
-// inherit takes up the locks that earlier clients left. Those of this connection go on as they were. The others are under no handle,
-// and also hold the lineage that their bequest's text names, in case the index is new.
+// inherit takes up the locks that earlier clients left. Those of this connection go on as they were. The others are under no handle.
+// Each also holds the lineage that its bequest's text names, in case the index is new.
 func (s *locks) inherit() {
 	var seconds []func()
 	for i, b := range tether.Bequests(s.memory) {
@@ -66,8 +66,14 @@ func (s *locks) inherit() {
 		}
 		s.takeUp(held, t, b.Name())
 		text, _ := os.ReadFile(filepath.Join(s.memory, b.Name()))
-		if rebuilt, _ := strconv.ParseUint(string(text), 16, 64); rebuilt != 0 && t.bequest != "" {
-			held.File, held.Owner.ID = rebuilt, held.Owner.ID-math.MaxUint32
+		if rebuilt, _ := strconv.ParseUint(string(text), 16, 64); rebuilt != 0 {
+			held = filelock.Lock{File: rebuilt, Owner: filelock.Owner{ID: math.MaxInt64 - uint64(i), Flock: b.Owner.Flock}, Mode: b.Mode, Last: b.Last}
+			if t.bequest == "" {
+				t.bequest, t.isOver = b.Name(), func(rival int) bool {
+					_, err := os.Lstat(filepath.Join(s.memory, b.Name()))
+					return err != nil || b.MayDesert && t.hasDeserted(rival)
+				}
+			}
 			seconds = append(seconds, func() {
 				if _, isTaken := s.table.Blocker(held); !isTaken {
 					s.takeUp(held, t, b.Name())

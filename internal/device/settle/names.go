@@ -31,9 +31,9 @@ func IsBackup(from, to *wire.Place) bool {
 	return IsTemporary(string(to.Name)) || to.Directory == from.Directory && bytes.HasPrefix(to.Name, from.Name)
 }
 
-// IsStep reports a move to a name that says that it is made for the midst of a save.
-func IsStep(from, to *wire.Place) bool {
-	return IsTemporary(string(to.Name)) || OfMove(from, to) == Backup
+// IsPlainMove reports one whose new name gives no sign of being made for the midst of a save.
+func IsPlainMove(from, to *wire.Place) bool {
+	return !IsTemporary(string(to.Name)) && OfMove(from, to) == Move
 }
 
 // OfMove takes more names for backups than IsBackup does, since a wrong guess here only costs time.
