@@ -173,6 +173,7 @@ func (c *Core) renameFolder(f *folder, name string) {
 		c.cfg.Kernel.DirectoryMoved(n.id, Root, f.Name)
 	}
 	c.mirror.Renamed(f.shared(), f.Name)
+	c.watchers.FolderRenamed(f.Name, name)
 	f.Name = name
 	c.quarantine.NameFolder(f.Id, name)
 	c.cfg.Kernel.InvalidateName(Root, name)

@@ -45,6 +45,8 @@ type State struct {
 	unsent, attributesUnsent bool
 	here                     *wire.Place
 	doubt                    string
+	ignored                  bool
+	isHollow                 bool // It has given its bytes to a twin that stays here, and is about to be deleted.
 	isCurrent                bool // It has the content of the newest known revision.
 }
 
@@ -57,6 +59,7 @@ func StateOf(e *entry.Entry) State {
 		Place: e.GetAgreed().GetPlace(), parent: e.GetAgreed().GetParent(),
 		content: e.GetSaved().GetContent(), attributes: e.GetSaved().GetAttributes(),
 		unsent: e.GetUnsent() != nil, attributesUnsent: e.GetAttributesUnsent(), here: e.GetPlace(),
+		ignored: e.GetIgnored(), isHollow: e.GetPlace() == nil && e.GetSaved() == nil,
 		doubt: doubt.Words(e.Doubt()), isCurrent: !e.GetRemote().GetDeleted() && entry.SameContent(e.GetSaved().GetContent(), e.GetRemote().GetContent()),
 	}
 }
@@ -72,7 +75,7 @@ func Author(e *entry.Entry, verb Verb) (user, device string) {
 // Between returns what happened to an entry from one state to the next, in order.
 func Between(before, after State, kind wire.Kind) (verbs []Verb) {
 	switch {
-	case after.Place == nil && (before.Place == nil || after.here != nil || before.Succeeded):
+	case after.Place == nil && (before.Place == nil || after.here != nil && !after.ignored || before.Succeeded):
 		return nil
 	case after.Place == nil:
 		return []Verb{Delete}
@@ -85,7 +88,7 @@ func Between(before, after State, kind wire.Kind) (verbs []Verb) {
 	}
 	sent := !bytes.Equal(before.parent, after.parent)
 	switch {
-	case after.unsent || after.attributesUnsent:
+	case after.unsent || after.attributesUnsent || after.isHollow:
 	case kind != wire.Kind_DIRECTORY && (before.unsent && sent || !entry.SameContent(before.content, after.content)):
 		verbs = append(verbs, Write)
 	case before.attributesUnsent && sent || !entry.SameAttributes(before.attributes, after.attributes) || after.isCurrent && before.doubt != after.doubt:

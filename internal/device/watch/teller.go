@@ -79,7 +79,9 @@ func (t *Teller) Saved(e tree.File) {
 	before, after := t.told(e.Key), StateOf(e.Entry)
 	verbs := Between(before, after, e.Kind)
 	if len(verbs) == 0 {
-		t.states[e.Key] = after
+		if !after.isHollow || after.Place == nil { // It gets its last save back, which is no change.
+			t.states[e.Key] = after
+		}
 		return
 	}
 	from := t.toldPath(e.Folder, before.Place)
@@ -125,5 +127,12 @@ func (t *Teller) Succeed(survivor, other tree.Key) {
 		t.states[survivor] = state
 		state.Succeeded = true
 		t.states[other] = state
+	}
+}
+
+// FolderRenamed tells of that as of any directory's move.
+func (t *Teller) FolderRenamed(from, to string) {
+	for _, queue := range t.queues {
+		queue.Add(Change{Verb: Move, Path: to, From: from, Kind: wire.Kind_DIRECTORY})
 	}
 }
