@@ -23,7 +23,9 @@ func vouch(ctx context.Context, program string, args ...string) ([]byte, error) 
 	cmd := exec.CommandContext(ctx, program, args...)
 	cmd.Stderr = &stderr
 	out, err := cmd.Output()
-	if err != nil && (args[0] != "wait" || cmd.ProcessState.ExitCode() != 3) { // The checks of status and quarantine judge what it left.
+	if args[0] == "wait" && cmd.ProcessState.ExitCode() == 3 { // The checks of status and quarantine judge what it left.
+		err = nil
+	} else if err != nil {
 		err = fmt.Errorf("%w: %s", err, bytes.TrimSpace(stderr.Bytes()))
 	}
 	return out, err
