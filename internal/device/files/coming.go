@@ -11,6 +11,7 @@ import (
 	"vouch/internal/device/database"
 	"vouch/internal/device/entry"
 	"vouch/internal/device/fetch"
+	"vouch/internal/device/journals"
 	"vouch/internal/device/order"
 	"vouch/internal/device/plan"
 	"vouch/internal/wire"
@@ -58,15 +59,7 @@ func (c *Core) endOfCopy(e *file) []byte {
 	if !e.isBesideCopy() || e.Unsent != nil || e.Saved.GetForeign() {
 		return nil
 	}
-	var end, start []byte // Of the last run of queued saves, and its parent.
-	for _, o := range c.queued[e.key] {
-		if o.savesContent() {
-			if !bytes.Equal(o.Op.Parent, end) {
-				start = o.Op.Parent
-			}
-			end = o.Op.Id
-		}
-	}
+	start, end := order.LastRun(c.queued[e.key], (*op).request)
 	var copied *file
 	switch {
 	case bytes.Equal(start, noRevision): // Their copy has yet to be made.
@@ -222,9 +215,11 @@ func (c *Core) fetchStart(n *node) error {
 	}
 	version := n.version.Retain()
 	c.unlock()
-	defer c.mu.Lock()
-	defer version.Close()
-	_, err := version.ReadAt(c.ctx, make([]byte, 1), 0)
+	header, err := journals.Header(c.ctx, version)
+	version.Close()
+	if c.mu.Lock(); err == nil {
+		n.header = header
+	}
 	return err
 }
 

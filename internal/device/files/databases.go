@@ -17,7 +17,7 @@ func ask[T any](c *Core, f *folder, place *wire.Place, question func(database.Di
 
 func (v view) UseOf(k tree.Key) (use journals.Use) {
 	if n := v.c.byEntry[ownKey(k)]; n != nil {
-		if use.Open, use.Writable = len(n.handles) > 0, n.openForWriting(); n.work != nil {
+		if use.Open, use.Writable, use.Header = len(n.handles) > 0, n.openForWriting(), n.header; n.work != nil {
 			use.Draft = n.work.draft
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"syscall"
 
 	"vouch/internal/device/detour"
+	"vouch/internal/device/tree"
 	"vouch/internal/wire"
 )
 
@@ -156,7 +157,7 @@ func (c *Core) ReadDir(directory Node, after uint64, lookup bool, add func(DirEn
 	}
 	offer := func(e *file, name string, cookie uint64) bool {
 		if c.byEntry[e.key] == nil && !lookup && e.Link == 0 {
-			return add(DirEntry{Name: name, Cookie: cookie, Attr: describeEntry(e)})
+			return add(DirEntry{Name: name, Cookie: cookie, Attr: tree.DescribeEntry(e.view())})
 		}
 		return offerNode(c.nodeOf(e), name, cookie)
 	}

@@ -2,7 +2,6 @@ package files
 
 import (
 	"cmp"
-	"io/fs"
 	"slices"
 	"strings"
 	"sync"
@@ -12,6 +11,7 @@ import (
 	"vouch/internal/device/content"
 	"vouch/internal/device/entry"
 	"vouch/internal/device/intent"
+	"vouch/internal/device/tree"
 	"vouch/internal/wire"
 )
 
@@ -21,6 +21,7 @@ type node struct {
 	folder                *folder
 	kind                  wire.Kind
 	inode                 uint64
+	header                []byte // As in journals.Use.
 	lineage               Lineage
 	names                 []uint64 // Its entries: several with hard links, none once it is unlinked.
 	lookups               uint64
@@ -282,39 +283,16 @@ func (c *Core) countLookup(n *node) Attr {
 	return attr
 }
 
-var kindModes = map[wire.Kind]fs.FileMode{wire.Kind_DIRECTORY: fs.ModeDir, wire.Kind_SYMLINK: fs.ModeSymlink}
-
-func describe(kind wire.Kind, saved *entry.Stored, ctime int64) Attr {
-	attributes, holds := saved.GetAttributes(), saved.GetContent()
-	return Attr{
-		Mode:  kindModes[kind] | fs.FileMode(attributes.GetMode()),
-		Size:  int64(holds.GetSize()) + int64(len(holds.GetLinkTarget())),
-		Holes: content.HolesIn(holds),
-		Links: 1,
-		Mtime: time.Unix(0, attributes.GetMtimeNs()),
-		Ctime: time.Unix(0, ctime),
-	}
-}
-
-func describeEntry(e *file) Attr {
-	attr := describe(e.Kind, e.Saved, e.Ctime())
-	attr.Inode = e.inode()
-	if e.TouchedNs != 0 {
-		attr.Mtime = time.Unix(0, e.TouchedNs)
-	}
-	return attr
-}
-
 func (c *Core) attrOf(n *node) Attr {
 	var attr Attr
 	switch {
 	case n.work != nil:
-		attr = describe(n.kind, &entry.Stored{Attributes: n.work.Attributes}, n.work.Ctime)
+		attr = tree.Describe(n.kind, &entry.Stored{Attributes: n.work.Attributes}, n.work.Ctime)
 		attr.Size = n.work.draft.Size()
 	case n.orphan != nil:
-		attr = describe(n.kind, n.orphan.saved, n.orphan.ctime)
+		attr = tree.Describe(n.kind, n.orphan.saved, n.orphan.ctime)
 	default:
-		attr = describeEntry(c.entryOf(n))
+		attr = tree.DescribeEntry(c.entryOf(n).view())
 	}
 	attr.Node, attr.Inode, attr.Links = n.id, n.inode, uint32(len(n.names))
 	if attr.PerProgram = c.dependsOnProgram(n); len(n.names) > 0 && n.names[0] != wire.RootDirectory {

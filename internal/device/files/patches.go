@@ -2,20 +2,12 @@ package files
 
 import (
 	"context"
-	"time"
 
-	"vouch/internal/device/content"
-	"vouch/internal/device/entry"
 	"vouch/internal/device/intent"
-	"vouch/internal/device/seen"
-	"vouch/internal/wire"
 )
 
 // A patch means something only on the bytes that its program knows. So a stale program's draft begins as
 // a copy of those, from the servers. Failing that, or if others may write on the colleague's, it begins as those, and its conflict copy is marked.
-
-// rebasePatience is how long a write waits for that copy.
-const rebasePatience = 10 * time.Second
 
 // NoteRead is as in package vfs.
 func (c *Core) NoteRead(p Process, number Handle, end int64) {
@@ -36,7 +28,7 @@ func (c *Core) beginStalePatch(ctx context.Context, h *handle, p Process, change
 	}
 	size, name := int64(e.Saved.Content.GetSize()), c.nameOf(e)
 	c.unlock()
-	draft := c.draftOf(ctx, name, known)
+	draft := intent.DraftOf(ctx, c.cfg.Remote.History, c.store, name, known)
 	c.mu.Lock()
 	if draft == nil {
 		return true
@@ -49,15 +41,4 @@ func (c *Core) beginStalePatch(ctx context.Context, h *handle, p Process, change
 	n.work.baseSize, n.work.Parent = size, noRevision
 	c.cfg.Kernel.InvalidateNode(n.id)
 	return false
-}
-
-// draftOf returns a copy of the revision that a program knows, or nil if that cannot be had.
-func (c *Core) draftOf(ctx context.Context, name content.Name, known seen.Record) *content.Draft {
-	ctx, cancel := context.WithTimeout(ctx, rebasePatience)
-	defer cancel()
-	reply, _ := c.cfg.Remote.History(ctx, &wire.HistoryRequest{Folder: name.Folder, Revision: known.Revision[:]})
-	if len(reply.GetRevisions()) != 1 || entry.SumOf(reply.Revisions[0].Content) != known.Content {
-		return nil
-	}
-	return c.store.DraftOf(ctx, name, reply.Revisions[0].Content)
 }

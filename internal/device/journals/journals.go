@@ -4,6 +4,7 @@
 package journals
 
 import (
+	"context"
 	"io/fs"
 	"maps"
 	"slices"
@@ -25,6 +26,14 @@ type Core interface {
 type Use struct {
 	Open, Writable bool
 	Draft          *content.Draft // Nil if it has none.
+	Header         []byte         // Its first bytes, if an open has fetched them. They may not have been kept on the disk.
+}
+
+// Header fetches what Use has of a file.
+func Header(ctx context.Context, version *content.Version) ([]byte, error) {
+	header := make([]byte, 128)
+	n, err := version.ReadAt(ctx, header, 0)
+	return header[:n], err
 }
 
 // Finder knows which of a device's files may be journals.
@@ -63,8 +72,14 @@ func (d *neighbours) file(name string) *database.File {
 	}
 	use := d.core.UseOf(e.Key)
 	f := &database.File{
-		Bytes: database.ReaderFunc(func(p []byte, offset int64) (int, error) { return d.read(e.Key, use.Draft, p, offset) }),
-		Size:  int64(e.Saved.GetContent().GetSize()), Inode: e.Ino(), Foreign: e.Saved.GetForeign(), JournalOf: e.JournalOf,
+		Bytes: database.ReaderFunc(func(p []byte, offset int64) (int, error) {
+			n, err := d.read(e.Key, use.Draft, p, offset)
+			if err != nil && offset == 0 && len(p) <= len(use.Header) {
+				return copy(p, use.Header), nil
+			}
+			return n, err
+		}),
+		Size: int64(e.Saved.GetContent().GetSize()), Inode: e.Ino(), Foreign: e.Saved.GetForeign(), JournalOf: e.JournalOf,
 		Sent: e.Agreed != nil && !e.Vacated() && e.Unsent == nil && e.Draft == nil, Open: use.Open, Writable: use.Writable,
 	}
 	if use.Draft != nil {

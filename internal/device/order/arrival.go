@@ -83,6 +83,19 @@ func AccountsFor(op *wire.Op, replaces *wire.Content, revision *wire.Revision) b
 		!revision.Deleted && bytes.Equal(revision.ContentId, op.Parent) || holds(op.Content) || holds(replaces)
 }
 
+// LastRun returns the parent of a file's last run of queued saves, each of the one before, and the id of the last.
+func LastRun[Op any](queue []Op, op func(Op) *wire.Op) (start, end []byte) {
+	for _, o := range queue {
+		if save := op(o); save.Content != nil {
+			if !bytes.Equal(save.Parent, end) {
+				start = save.Parent
+			}
+			end = save.Id
+		}
+	}
+	return start, end
+}
+
 // Chain reports whether each of a file's queued ops follows the one before.
 func Chain[Op any](queue []Op, op func(Op) *wire.Op) bool {
 	for i := 1; i < len(queue); i++ {

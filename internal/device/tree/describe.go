@@ -1,0 +1,36 @@
+package tree
+
+import (
+	"io/fs"
+	"time"
+
+	"vouch/internal/device/content"
+	"vouch/internal/device/entry"
+	"vouch/internal/device/vfs"
+	"vouch/internal/wire"
+)
+
+var kindModes = map[wire.Kind]fs.FileMode{wire.Kind_DIRECTORY: fs.ModeDir, wire.Kind_SYMLINK: fs.ModeSymlink}
+
+// Describe returns what a save shows to programs.
+func Describe(kind wire.Kind, saved *entry.Stored, ctime int64) vfs.Attr {
+	attributes, holds := saved.GetAttributes(), saved.GetContent()
+	return vfs.Attr{
+		Mode:  kindModes[kind] | fs.FileMode(attributes.GetMode()),
+		Size:  int64(holds.GetSize()) + int64(len(holds.GetLinkTarget())),
+		Holes: content.HolesIn(holds),
+		Links: 1,
+		Mtime: time.Unix(0, attributes.GetMtimeNs()),
+		Ctime: time.Unix(0, ctime),
+	}
+}
+
+// DescribeEntry describes its last save.
+func DescribeEntry(e File) vfs.Attr {
+	attr := Describe(e.Kind, e.Saved, e.Ctime())
+	attr.Inode = e.Ino()
+	if e.TouchedNs != 0 {
+		attr.Mtime = time.Unix(0, e.TouchedNs)
+	}
+	return attr
+}
