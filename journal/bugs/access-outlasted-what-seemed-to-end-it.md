@@ -14,3 +14,5 @@
 **Rejected.** Making it the later token's alone, which lets it escape the first one's `--nodes`. Moving a node to the other group. Its disk has the first group's files and unsent work, and a restore would put it back.
 
 **Cost.** A node's further tokens are a rule of control format 5.
+
+**A gap in the fix,** which a model attacking it found: a backup from before a node's second token let it back in after that token's `--nodes`. Its key now gets a revocation of its own.

@@ -24,7 +24,8 @@ func (v forRules) Unqueue(k tree.Key, matches func(tree.Op) bool) {
 	}
 }
 
-func (v forRules) Compact() { v.c.compactQueues() }
+func (v forRules) Compact()            { v.c.compactQueues() }
+func (v forRules) QueueNow(k tree.Key) { v.c.publish(v.file(k), true) }
 
 // unqueueSaves drops the ops of a file that is about to be deleted for having become ignored, if none has left.
 // The deletion still goes, since an earlier run may have sent them. It does nothing to a file that the servers lack.

@@ -39,6 +39,8 @@ type Core interface {
 
 	// Unqueue takes back a new entry's ops. If the last one matches, it stays here.
 	Unqueue(k tree.Key, matches func(tree.Op) bool)
+	// QueueNow ends the wait of an entry's change.
+	QueueNow(tree.Key)
 	// Compact frees the turns of dropped ops.
 	Compact()
 	// LeaveOnlyDeletion drops the other ops of a new entry. That one still goes, since an earlier try may have sent them.
@@ -69,7 +71,6 @@ type Book struct {
 type folder struct {
 	top    *rulesFile
 	nested map[uint64]*rulesFile
-	kept   *traces // Since the last Sift.
 }
 
 // New returns a Book with no folders.
@@ -145,7 +146,7 @@ func (b *Book) isForgotten(r *rulesFile) bool { return b.in(r.directory) != r }
 
 // Resume finishes what a crash may have cut short.
 func (b *Book) Resume(f *tree.Folder) {
-	b.unsifted[f] = true
+	b.siftSoon(f)
 	for _, r := range b.all(f) {
 		if len(r.rules.Former) > 0 {
 			b.change(r, r.rules)

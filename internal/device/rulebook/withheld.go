@@ -7,7 +7,6 @@ import (
 	"vouch/internal/clock"
 	"vouch/internal/device/entry"
 	"vouch/internal/device/outbox"
-	"vouch/internal/device/seen"
 	"vouch/internal/device/sharing"
 	"vouch/internal/device/timings"
 	"vouch/internal/device/tree"
@@ -17,40 +16,62 @@ import (
 // What stays here takes with it the other new entries that have its text: its backups and links, and the files that went into it.
 // An op that a commit has cannot be taken back. It is withheld: no further try sends it, and it is taken back when that commit returns.
 
-// traces are those that files leave in a queue when they come to stay here.
+// traces are those that files leave in a queue when they come to stay here. They are in the index until the queue has been searched for them.
 type traces struct {
 	ids  map[uint64]bool
-	sums map[seen.Sum]bool
-	here map[seen.Sum]bool // What a file or the quarantine has now.
+	sums map[uint64]bool
+	here map[uint64]bool // The sums of what a file or the quarantine has now.
 }
 
-func newTraces() *traces {
-	return &traces{map[uint64]bool{}, map[seen.Sum]bool{}, map[seen.Sum]bool{}}
-}
+// The third part of their keys.
+const traceOfID, traceOfSum, traceOfFile = 0, 1, 2
 
-func (t traces) note(content *wire.Content) {
-	if content.GetSize() > 0 {
-		t.sums[entry.SumOf(content)] = true
+func sumOf(content *wire.Content) uint64 {
+	if content.GetSize() == 0 {
+		return 0
 	}
+	return uint64(entry.SumOf(content))
 }
 
 // KeepBack hears that what an entry holds is to stay here, before its ops are dropped.
 func (b *Book) KeepBack(e tree.File) {
-	own := b.folders[e.Folder]
-	if own.kept == nil {
-		own.kept = newTraces()
-		b.core.Spawn(func() { // One search of the queue serves a burst of moves.
-			clock.Sleep(b.core.Context(), timings.Temporary)
-			b.core.Locked(b.Sift)
-		})
+	note := func(kind, value uint64) {
+		if value != 0 {
+			b.index.Put(b.tables.Late.In(e.Folder, lateTrace, kind, value), tree.Present)
+		}
 	}
-	own.kept.ids[e.ID], own.kept.ids[e.Ino()] = true, true
-	own.kept.note(e.Saved.GetContent())
-	own.kept.here[entry.SumOf(e.Saved.GetContent())] = true
+	if !b.unsifted[e.Folder] {
+		b.siftSoon(e.Folder)
+	}
+	note(traceOfID, e.ID)
+	note(traceOfID, e.Ino())
+	note(traceOfSum, sumOf(e.Saved.GetContent()))
+	note(traceOfFile, sumOf(e.Saved.GetContent()))
 	for _, o := range b.core.OpsOf(e.Key) {
-		own.kept.note(o.Op.Content)
+		note(traceOfSum, sumOf(o.Op.Content))
 	}
-	b.unsifted[e.Folder] = true
+}
+
+// siftSoon lets one search of the queue serve a burst of moves.
+func (b *Book) siftSoon(f *tree.Folder) {
+	b.unsifted[f] = true
+	b.core.Spawn(func() {
+		if clock.Sleep(b.core.Context(), timings.Temporary) {
+			b.core.Locked(b.Sift)
+		}
+	})
+}
+
+func (b *Book) takeTraces(f *tree.Folder) traces {
+	defer tree.DeleteAll(b.index, b.tables.Late.In(f, lateTrace))
+	all := func(kind uint64) map[uint64]bool {
+		values := map[uint64]bool{}
+		for _, value := range tree.LastParts(b.index, b.tables.Late.In(f, lateTrace, kind)) {
+			values[value] = true
+		}
+		return values
+	}
+	return traces{all(traceOfID), all(traceOfSum), all(traceOfFile)}
 }
 
 // withKin extends what matches to the backups and links of the new entries that it keeps.
@@ -103,9 +124,7 @@ func (b *Book) Sift() {
 
 func (b *Book) sift(f *tree.Folder) {
 	delete(b.unsifted, f)
-	own, living := b.folders[f], map[uint64]bool{}
-	kept := cmp.Or(own.kept, newTraces())
-	own.kept = nil
+	kept, living := b.takeTraces(f), map[uint64]bool{}
 	for _, id := range tree.LastParts(b.index, b.tables.Late.In(f, lateWithheld)) {
 		if k := f.Key(id); !b.withhold(k) {
 			if kept.ids[id] = true; b.core.Get(k).GetAgreed() != nil {
@@ -116,8 +135,20 @@ func (b *Book) sift(f *tree.Folder) {
 	if f.Rebuilding || len(kept.ids) == 0 {
 		return
 	}
-	if b.dropDeleted(f, *kept); len(living) > 0 {
+	b.queueDeletions(f, kept)
+	if b.dropDeleted(f, kept); len(living) > 0 {
 		b.takeBack(f, living, func(tree.Op) bool { return true })
+	}
+}
+
+// queueDeletions ends the wait of each deletion that dropDeleted would take, since its file's saves could leave meanwhile.
+func (b *Book) queueDeletions(f *tree.Folder, kept traces) {
+	for _, o := range slices.Collect(b.core.Queue(f, 0)) {
+		if o.State != outbox.Gone && (kept.ids[o.Entry] || kept.ids[o.Op.Place.GetDirectory()] || kept.sums[sumOf(o.Op.Content)]) {
+			if e := b.core.Get(o.Key()); e.GetAgreed() != nil && e.Place == nil && e.Remote == nil && e.Turn != 0 {
+				b.core.QueueNow(e.Key)
+			}
+		}
 	}
 }
 
@@ -136,10 +167,10 @@ func (b *Book) dropDeleted(f *tree.Folder, kept traces) {
 	}
 	for _, deletion := range slices.Backward(deletions) {
 		ops := b.core.OpsOf(deletion.Key())
-		if kept.ids[deletion.Entry] || kept.ids[deletion.Op.Place.GetDirectory()] || slices.ContainsFunc(ops, func(o tree.Op) bool { return kept.sums[entry.SumOf(o.Op.Content)] }) {
+		if kept.ids[deletion.Entry] || kept.ids[deletion.Op.Place.GetDirectory()] || slices.ContainsFunc(ops, func(o tree.Op) bool { return kept.sums[sumOf(o.Op.Content)] }) {
 			kept.ids[deletion.Entry] = true
 			for _, o := range ops {
-				kept.note(o.Op.Content)
+				kept.sums[sumOf(o.Op.Content)] = o.Op.Content.GetSize() > 0
 			}
 		}
 	}
@@ -151,7 +182,7 @@ func (b *Book) dropDeleted(f *tree.Folder, kept traces) {
 		}
 		for _, o := range ops[:len(ops)-1] {
 			named[o.Op.Place.GetDirectory()]--
-			if sum := entry.SumOf(o.Op.Content); o.Bytes != nil && o.Op.Content.GetSize() > 0 && !kept.here[sum] {
+			if sum := sumOf(o.Op.Content); o.Bytes != nil && sum != 0 && !kept.here[sum] && !o.Op.VersionControl {
 				kept.here[sum] = true
 				b.core.Quarantine(o, tree.PathOfOp(b.core, o), droppedReason)
 			}

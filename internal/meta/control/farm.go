@@ -93,6 +93,9 @@ func (e *edit) limitToken(name string, left wire.Permission) (string, error) {
 		device.Revoked, device.TokenKey = true, nil
 		recount(e.state.Totals, old, device)
 		kv.Save(e.tx, named(deviceTag, node), device)
+		if device.FarmToken != name && e.command.Format >= formats.Leavers { // A backup may have it under its first token alone.
+			e.decide(&wire.Restriction{Device: node, Kind: wire.Restriction_REVOCATION, Key: device.PublicKey}, true)
+		}
 	}
 	return fmt.Sprintf("revoke token %s and its nodes, %d in all", name, token.Nodes), nil
 }

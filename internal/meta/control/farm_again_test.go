@@ -21,6 +21,8 @@ func TestANodeIsOfEachTokenThatItShowedAndOfOneGroup(t *testing.T) {
 	require.NoError(t, enrol(3, "t3", "crew", node).Refusal)
 	require.Equal(t, wire.Permission_WRITE, g.permission(node))
 	require.True(t, isNodeOf(g, "t1", node) && isNodeOf(g, "t3", node))
+	g.steps(&wire.AccessStep{Verb: wire.AccessStep_REVOKE_NODES, Name: "t3"})
+	require.NotNil(t, lastDecision(g, &wire.Restriction{Device: node, Kind: wire.Restriction_REVOCATION, Key: keyOf(thing{})}), "a restore must not forget it")
 
 	g.now = g.now.Add(25 * time.Hour)
 	absent, err := AbsentNodes(g, g.now)
