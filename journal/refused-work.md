@@ -28,8 +28,6 @@ These are not taken yet, so main has their bugs:
 | Entry in its `journal/bugs` | Kind |
 |---|---|
 | `a-lost-save-waited-for-its-turn` | `EIO` until a lost save is given up. With its fix, `TestAStaleIndexDoesNotTakeASentSave…` failed once, probably because a commit became an upload |
-| `an-old-disk-offered-a-conflict-copy` | After an old disk, an editor replaces a conflict copy that it never read |
-| `a-reader-of-a-draft-knew-the-save-beneath` | A second conflict copy, patched on the wrong base |
 | `a-sent-save-passed-for-a-colleagues` | A needless conflict copy. Its test passes on main without the fix |
 | `an-edit-ended-a-reads-patience` | `EIO` 3 s into an outage, in an edit of an arriving file |
 | `pieces-fill-a-quota` | A resumed upload counts twice. Its fix needs a shard format |

@@ -2,6 +2,7 @@ package files_test
 
 import (
 	"fmt"
+	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -51,8 +52,9 @@ func TestAnOlderRevisionNeverShowsUnderANewerName(t *testing.T) {
 					synctest.Wait()
 					if a.Connected() && isTaken { // What took the name may be a marker.
 						require.ElementsMatch(t, []string{"d", "draft", "final"}, a.names(""))
-						text, _ := a.tryRead("final")
-						require.NotEqual(t, "old", text)
+						require.NotEmpty(t, a.Status().Problems)
+						_, err := a.tryRead("final")
+						require.ErrorIs(t, err, syscall.EIO)
 					} else {
 						require.NotContains(t, a.names(""), "final")
 						require.Equal(t, "old", a.read(older))

@@ -75,7 +75,7 @@ func (c *Core) makeWhole(directory Node, name string, kind wire.Kind, mode fs.Fi
 	e.TouchedNs = 0
 	c.stamp(e)
 	c.noteSave(e, &entry.Stored{Attributes: c.newAttributes(mode), Content: content}, c.newOpID(), nil, nil)
-	c.intent.MadeWhole(e.view())
+	defer c.intent.MadeWhole(e.view()) // It may need the node.
 	return c.lookedUp(e), nil
 }
 

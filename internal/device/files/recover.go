@@ -59,12 +59,13 @@ func (c *Core) recover(condition index.Condition, journalIsBehind bool, recovere
 		c.recoverQueue(r, f)
 		c.recallPostponed(r, f)
 	}
-	if c.waiting.Recall(cmp.Or(c.cfg.Lasting, c.cfg.Outside), c.cfg.Boot) {
+	forgotWork := c.waiting.Recall(cmp.Or(c.cfg.Lasting, c.cfg.Outside), c.cfg.Boot)
+	if forgotWork {
 		c.disownQueuedSaves()
 	}
 	r.failure = cmp.Or(r.failure, c.rounds.RecoverStore())
 	c.errands.Recall(func(job *errand.Errand) bool { return c.resumeErrand(r, job) })
-	c.intent.Load(c.inDoubt())
+	c.intent.Load(c.inDoubt(), forgotWork)
 	// Nothing may be published or followed until every entry has been seen: one may depend on another.
 	var rules, unsettled, coming []key
 	for _, f := range c.all {

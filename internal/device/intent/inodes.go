@@ -96,6 +96,7 @@ type Draft struct {
 	Ending  bool // It is being examined or sealed, with the core unlocked.
 
 	writers       []Process
+	readers       []draftReader
 	lastWriter    Process
 	refused       []refusedWrite
 	syncedChanges uint64

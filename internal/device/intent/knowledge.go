@@ -22,7 +22,8 @@ type knowledge struct {
 }
 
 // Load brings back what the programs that outlived the last run know, and what is remembered of held files.
-func (j *Judge) Load(indexIsInDoubt bool) {
+// forgotWork says that the state lacks changes which were made on it.
+func (j *Judge) Load(indexIsInDoubt, forgotWork bool) {
 	j.knowledge = knowledge{tick: j.newTicker(), births: newLRU[uint64, birth](maxBirths), rereadings: map[*Handle]*seen.Rereading{}}
 	j.seen = seen.NewTable(j.cfg.Processes.Describe, j.tick, j.log)
 	file, entries, whole := seenfile.Open(j.cfg.Homes)
@@ -31,6 +32,9 @@ func (j *Judge) Load(indexIsInDoubt bool) {
 	hasRun := j.cfg.Tables.HasRun.Key()
 	if isFirstRun := !indexIsInDoubt && j.cfg.Index.Get(hasRun) == nil; !whole && !j.importViews(indexIsInDoubt) && !isFirstRun {
 		j.seen.LoseRecords(j.cfg.Processes.Running(), j.cfg.Self)
+	}
+	if (forgotWork || file.WentBack) && !indexIsInDoubt { // A rebuild catches up before it shows anything.
+		j.seen.GoBack()
 	}
 	j.cfg.Index.Put(hasRun, tree.Present)
 	j.seenFile.Rewrite(j.liveEntries())

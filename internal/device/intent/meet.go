@@ -28,7 +28,7 @@ func (j *Judge) meet(program *seen.Program, e tree.File) {
 	if ways[0].Until = t.Arrived; t.Arrived == e.Saved.ArrivedNs { // No directory has brought it here.
 		ways = ways[1:]
 	}
-	if program.Mistakes(t, ways) {
+	if program.Mistakes(t, ways) || program.KnowsAnotherState(t) {
 		j.markAsTheirs(e)
 	}
 }

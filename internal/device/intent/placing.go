@@ -68,6 +68,7 @@ func (j *Judge) judgePlacing(p Process, source, heir tree.File, place *wire.Plac
 	default: // It may be the conflict copy, under another name.
 		judged.StaleParent = NoRevision
 	}
+	judged.Unread = judged.Unread && judged.StaleParent == nil // A stale save replaces only what its program knew.
 	return judged
 }
 

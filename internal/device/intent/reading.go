@@ -47,11 +47,37 @@ func (j *Judge) OpenToRead(h *Handle) (isWatched bool) {
 			j.rereadings[h].HoldsOld = j.holdsOld(h.Opener, e)
 		default:
 			j.noteRead(program, n, e.Place, t)
+			w.noteReader(program, t)
 			h.isWatched = h.isWatched || h.Writable() && size > 0 && j.seen.IsAnyoneStale(t)
 		}
 	}
 	h.isWatched = h.isWatched || isWatched
 	return h.isWatched
+}
+
+// maxDraftReaders bounds what a file costs that stays open or held.
+const maxDraftReaders = 64
+
+// draftReader has opened a draft, whose content has no sum yet. It was recorded as knowing the save beneath.
+type draftReader struct {
+	program *seen.Program
+	noted   seen.Target
+	changes uint64
+}
+
+func (w *Draft) noteReader(program *seen.Program, noted seen.Target) {
+	if w != nil {
+		w.readers = append(w.readers[max(0, len(w.readers)+1-maxDraftReaders):], draftReader{program, noted, w.Changes})
+	}
+}
+
+// creditReaders runs once a draft is an entry's save. Whoever opened it after its last change has read that save.
+func (j *Judge) creditReaders(w *Draft, e tree.File) {
+	for _, r := range w.readers {
+		if r.changes == w.Changes && r.noted.File == e.ID {
+			r.program.CorrectReading(r.noted, j.TargetOf(e))
+		}
+	}
 }
 
 // OpenEarlier hears that a process has opened an earlier revision of a file, which is shown beside it.

@@ -78,6 +78,9 @@ func (j *Judge) MarkSave(n Inode, w *Draft) {
 	if len(entries) == 0 {
 		return
 	}
+	for _, e := range entries {
+		j.creditReaders(w, e)
+	}
 	j.noteSources(n, w)
 	j.ledger.NoteSave(n.Number(), entries[0].ID)
 	mark, name := j.core.Marker(n), string(entries[0].Place.Name)

@@ -139,6 +139,15 @@ func (p *Program) Read(t Target) {
 	}
 }
 
+// CorrectReading says what a Read turns out to have shown, unless p has learnt more since.
+func (p *Program) CorrectReading(noted, shown Target) {
+	r := recordOf(noted, ByReading)
+	r.Path, r.File, shown.Path = noted.Path, noted.File, noted.Path
+	if known, _ := p.own(noted); known == r {
+		p.put(shown, recordOf(shown, ByReading))
+	}
+}
+
 // FailToRead takes back a Read, also from those that take in p's output. They may still patch the target.
 func (p *Program) FailToRead(t Target) {
 	p.put(t, Record{Glanced: t.Theirs, Source: ByReading})

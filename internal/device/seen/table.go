@@ -67,6 +67,7 @@ type Table struct {
 
 	programs   map[Process]*Program
 	pruneAt    int
+	wentBack   int64                                // See GoBack. Zero is never.
 	searching  bool                                 // See searcher.
 	ownSaves   *simplelru.LRU[uint64, Version]      // By file.
 	ways       *simplelru.LRU[uint64, []Way]        // By the path that they lead to.
@@ -207,6 +208,8 @@ const (
 	ofOrigin Kind = iota + 1
 	// ofCopy has what the last program to copy from a path knew of it, if there is one, and in Gaps.Reads when.
 	ofCopy
+	// ofRollback has in Gaps.Reads when the state last went back.
+	ofRollback
 )
 
 func (p *Program) gapsEntry() Entry {
@@ -252,6 +255,8 @@ func (t *Table) loadOwn(e Entry) {
 	switch {
 	case e.Kind == ofOrigin:
 		t.setLeft(e.Path, origin{e.Theirs, e.Content, e.Gaps.Reads})
+	case e.Kind == ofRollback:
+		t.wentBack = min(e.Gaps.Reads, t.now())
 	case e.Kind == ofCopy:
 		t.loadCopy(e)
 	case e.Path != 0:
@@ -279,6 +284,9 @@ func (t *Table) Entries() (entries []Entry) {
 		for _, r := range p.pathless() {
 			entries = append(entries, p.recordEntry(r))
 		}
+	}
+	if t.wentBack != 0 {
+		entries = append(entries, Entry{Kind: ofRollback, Gaps: Gaps{Reads: t.wentBack}})
 	}
 	for _, to := range t.ways.Keys() {
 		ways, _ := t.ways.Peek(to)

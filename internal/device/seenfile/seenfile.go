@@ -59,6 +59,8 @@ type Homes struct {
 type File struct {
 	// IsFirst says that neither home had a sign of an earlier run since the machine started.
 	IsFirst bool
+	// WentBack says that the state directory is a copy, or was left by an earlier run than the last.
+	WentBack bool
 
 	homes       Homes
 	run         uint64
@@ -70,6 +72,7 @@ type File struct {
 func Open(homes Homes) (f *File, entries []seen.Entry, whole bool) {
 	log, noted := read(homes.Memory), read(homes.State)
 	f = &File{homes: homes, run: max(log.Run, noted.Run) + 1, room: math.MaxInt64}
+	f.WentBack = noted.isCopy || noted.Run != 0 && noted.Run < log.Run
 	f.IsFirst = (log.Run == 0 || log.Boot != homes.Boot) && (noted.Run == 0 || noted.Boot != homes.Boot)
 	switch {
 	case log.Complete && log.Boot == homes.Boot && (log.Run >= noted.Run || noted.Boot != homes.Boot):

@@ -1,0 +1,15 @@
+# After an old disk, an editor replaced a conflict copy that it had never read
+
+- **Found by:** the independent check, at seed 9464. Its record was not kept, so that this was its cause is inferred. A seeded model of one editor a device, with disks put back, showed the same in 5 of 3,000 seeds.
+- **Cause:** a save that has lost a race shows under its file's name for a moment, and a backup can catch that. Put back, the name holds this device's own content, and programs on one device never conflict.
+  So an editor that had since read the winner was not stale. Its save followed the loser, and the servers put it on top of that copy.
+  [An earlier fix](098-editor-outlives-state-and-memory.md) covered only saves that were still queued. This one had been answered.
+- **Fix:** the table of what programs know records when the state went back. A program whose knowledge of a file is older than that, and of other content, is stale on it, whoever wrote it.
+  Its save then follows what it did read, and the servers decide. The sign is either that the notes of unsent work are ahead of the index, or that `STATE/seen` is a copy or of an earlier run. The first alone misses a backup after which nothing was saved.
+- **What failed:** a first test held the winner's download back, and passed without the fix: a file that goes back beside its copy is guarded already.
+  And the notes stayed ahead of a rebuilt index until the next save, so each later start seemed a rollback, and gave one person conflicts. The index now takes their serial.
+- **A second fault,** in 72 of those seeds: a stale save by rename was marked as replacing a colleague's unread, though its parent was its own program's last save. Such a save usually becomes a copy, where the mark has nobody to name. A stale save now carries none.
+- **Not explained:** the same seed's mark on a save "on top of" a doubtful one. That is the wording of a late mark, which lands on the newest revision and not on its parent, so the check would object to a right one too.
+- **Cost:** an editor whose own unsent save went with the disk gets a conflict copy at its next save, if the file goes back to another of this device's. So does one that replaces a local save unread, once.
+- **Left:** if `/dev/shm` is lost too, programs are stale only on colleagues' files and queued saves.
+- **Tests:** `TestAnEditorDoesNotContinueAnothersConflictCopyOnAnOldDisk`, `TestAnEditorFollowsItsOwnSaveThatAnOldDiskLacksWithNoMark`, and `TestRandomSavesOnOldDisksReplaceOnlyWhatTheirEditorsKnew`, which passed 8,000 seeds.
