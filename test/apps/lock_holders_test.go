@@ -58,3 +58,16 @@ func TestAFlockOnAFileThatWasSavedByRenameOutlastsALostIndex(t *testing.T) {
 	shell.do("exec 9<&-")
 	require.Equal(t, "free", sh(t, a, "flock -w 60 job echo free"))
 }
+
+func TestARestartSpreadsNoFlockToARotatedFile(t *testing.T) {
+	bed, a, _ := pair(t)
+	a.Write("log", "1")
+	bed.Sync()
+	require.NoError(t, os.Rename(a.Path("log"), a.Path("log.1")))
+	a.Write("log", "2")
+	startSession(t, a, "bash", "echo answered").do("exec 9<log; flock 9")
+	bed.Kill(a.Name)
+	bed.Restart(a.Name)
+	a.Wait()
+	require.Equal(t, "taken\nfree", sh(t, a, "for f in log log.1; do flock -n $f echo free || echo taken; done"))
+}

@@ -258,7 +258,9 @@ func (c *Core) install(e *file, stored *entry.Stored) {
 		if e.Place = e.Remote.Place; e.Remote.Parent != nil || e.Remote.Device == c.cfg.Device {
 			e.Inode = c.newID() // Its first inode may live on here under another name.
 		}
-		if e.folder.Unlisted && e.Inode != 0 {
+		if e.folder.Rebuilding {
+			e.Lineage = ^e.id
+		} else if e.folder.Unlisted && e.Inode != 0 {
 			e.Lineage = e.id
 		}
 	} else {

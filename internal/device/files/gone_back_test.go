@@ -15,7 +15,6 @@ import (
 
 	"vouch/internal/device/files"
 	"vouch/internal/sim/faultdisk"
-	"vouch/internal/testbed/known"
 	"vouch/internal/wire"
 )
 
@@ -290,5 +289,5 @@ func TestAnEditorFollowsItsOwnSaveThatTheDiskLostAfterItWasSent(t *testing.T) {
 			fault = errors.New("a needless conflict copy")
 		}
 	})
-	known.Fails(t, "a needless conflict copy", fault)
+	require.NoError(t, fault)
 }

@@ -296,7 +296,7 @@ func (c *Core) attrOf(n *node) Attr {
 	}
 	attr.Node, attr.Inode, attr.Links = n.id, n.inode, uint32(len(n.names))
 	if attr.PerProgram = c.dependsOnProgram(n); len(n.names) > 0 && n.names[0] != wire.RootDirectory {
-		attr.Rebuilt = Lineage(n.names[0])
+		attr.Rebuilt = Lineage(^n.names[0])
 	}
 	if n.isFallback() {
 		attr.Links = 1
