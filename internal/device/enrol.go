@@ -89,6 +89,21 @@ func Enrol(ctx context.Context, token, stateDir, mountDir string, diskBudget int
 	return os.Remove(filepath.Join(state, identity.PendingKeyFile))
 }
 
+// CheckEnrolment finds what Enrol would refuse of a device's own choices. Getting a token may end its present key.
+func CheckEnrolment(stateDir, mountDir string, choose func(*Settings)) error {
+	state, stateErr := filepath.Abs(stateDir)
+	mount, mountErr := filepath.Abs(mountDir)
+	err := errors.Join(stateErr, mountErr, config.CheckDirectory("the state", stateDir), config.CheckDirectory("the mount", mountDir))
+	if _, unread := LoadSettings(state); err != nil || errors.Is(unread, ErrNotEnrolled) {
+		return err
+	}
+	settings, err := keptSettings(state, mount, identity.Token{})
+	if choose(&settings); err == nil {
+		_, _, err = settings.owner()
+	}
+	return err
+}
+
 // firstSettings also prepares the two directories.
 func firstSettings(state, mount string, token identity.Token) (Settings, error) {
 	settings := Settings{Version: settingsVersion, Mount: mount, Gateways: token.Gateways}

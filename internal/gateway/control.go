@@ -26,7 +26,7 @@ func (s *Server) tellHeld(ctx context.Context, c *session, held *wire.HeldFiles)
 func (s *Server) tellWipe(ctx context.Context, conn *rpc.Conn, told *wire.Wipe) (*wire.Wipe, error) {
 	order, err := s.meta.TellWipe(ctx, &wire.Wipe{Device: conn.Peer().Name, Key: conn.Peer().Key, Report: told.Report})
 	if err == nil && order.OrderedNs != 0 && told.Claim != nil {
-		order.Proofs, err = holdings.Prove(ctx, s.meta, s.blocks, told.Claim)
+		order.Proofs, err = holdings.Prove(ctx, s.meta, s.blocks, s.load.rereads, told.Claim)
 	}
 	return order, err
 }

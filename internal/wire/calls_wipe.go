@@ -8,8 +8,9 @@ import (
 )
 
 // Calls about wiping. A revoked device may ask for its order, and gives its report in the same call.
+// It cannot renew, so a retired authority's word is enough: an order goes by the key.
 var (
-	GatewayWipe = rpc.NewCall[Wipe, Wipe](590, "ask about wiping", identity.Device)
+	GatewayWipe = rpc.NewCall[Wipe, Wipe](590, "ask about wiping", identity.Device).Renews()
 
 	MetaTellWipe   = rpc.NewCall[Wipe, Wipe](591, "meta.tell-wipe", identity.Gateway)
 	MetaOrderWipes = rpc.NewCall[Wipes, Empty](592, "meta.order-wipes", identity.Admin)

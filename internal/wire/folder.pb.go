@@ -639,7 +639,8 @@ type Claim struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Folder        uint64                 `protobuf:"varint,1,opt,name=folder,proto3" json:"folder,omitempty"`
 	Position      *Cursor                `protobuf:"bytes,2,opt,name=position,proto3" json:"position,omitempty"`
-	Revisions     []*Revision            `protobuf:"bytes,3,rep,name=revisions,proto3" json:"revisions,omitempty"` // Each with only its id, its file and, as content_id, the Sum of its content's hashes and target.
+	Revisions     []*Revision            `protobuf:"bytes,3,rep,name=revisions,proto3" json:"revisions,omitempty"`                      // Each with only its id, its file and, as content_id, the Sum of its content's hashes and target.
+	RereadFrom    uint64                 `protobuf:"varint,4,opt,name=reread_from,json=rereadFrom,proto3" json:"reread_from,omitempty"` // If set, some of their blocks are read, from the one of this number on. The first is 1.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -695,13 +696,21 @@ func (x *Claim) GetRevisions() []*Revision {
 	return nil
 }
 
+func (x *Claim) GetRereadFrom() uint64 {
+	if x != nil {
+		return x.RereadFrom
+	}
+	return 0
+}
+
 // Proof tells nothing that its claim did not have.
 type Proof struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Folder        uint64                 `protobuf:"varint,1,opt,name=folder,proto3" json:"folder,omitempty"`
 	Standing      Proof_Standing         `protobuf:"varint,2,opt,name=standing,proto3,enum=vouch.Proof_Standing" json:"standing,omitempty"`
-	Lacking       []uint64               `protobuf:"fixed64,3,rep,packed,name=lacking,proto3" json:"lacking,omitempty"` // The files of those revisions that it does not retain, and that no order dropped or purged.
-	Retained      []*Revision            `protobuf:"bytes,4,rep,name=retained,proto3" json:"retained,omitempty"`        // The file and content of those that it does. A gateway looks for their blocks, and takes them out.
+	Lacking       []uint64               `protobuf:"fixed64,3,rep,packed,name=lacking,proto3" json:"lacking,omitempty"`                 // The files of those revisions that it does not retain, and that no order dropped or purged.
+	Retained      []*Revision            `protobuf:"bytes,4,rep,name=retained,proto3" json:"retained,omitempty"`                        // The file and content of those that it does. A gateway looks for their blocks, and takes them out.
+	RereadNext    uint64                 `protobuf:"varint,5,opt,name=reread_next,json=rereadNext,proto3" json:"reread_next,omitempty"` // The next claim's reread_from, or zero after the last block.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -762,6 +771,13 @@ func (x *Proof) GetRetained() []*Revision {
 		return x.Retained
 	}
 	return nil
+}
+
+func (x *Proof) GetRereadNext() uint64 {
+	if x != nil {
+		return x.RereadNext
+	}
+	return 0
 }
 
 // RewindRequest asks for the ops that would bring back an earlier state. It
@@ -1196,16 +1212,20 @@ const file_folder_proto_rawDesc = "" +
 	"\trevisions\x18\x01 \x03(\v2\x0f.vouch.RevisionR\trevisions\x12\x14\n" +
 	"\x05paths\x18\x02 \x03(\fR\x05paths\x12\x12\n" +
 	"\x04more\x18\x03 \x01(\bR\x04more\x12#\n" +
-	"\x05proof\x18\xc8\x01 \x01(\v2\f.vouch.ProofR\x05proof\"y\n" +
+	"\x05proof\x18\xc8\x01 \x01(\v2\f.vouch.ProofR\x05proof\"\x9a\x01\n" +
 	"\x05Claim\x12\x16\n" +
 	"\x06folder\x18\x01 \x01(\x04R\x06folder\x12)\n" +
 	"\bposition\x18\x02 \x01(\v2\r.vouch.CursorR\bposition\x12-\n" +
-	"\trevisions\x18\x03 \x03(\v2\x0f.vouch.RevisionR\trevisions\"\xca\x01\n" +
+	"\trevisions\x18\x03 \x03(\v2\x0f.vouch.RevisionR\trevisions\x12\x1f\n" +
+	"\vreread_from\x18\x04 \x01(\x04R\n" +
+	"rereadFrom\"\xeb\x01\n" +
 	"\x05Proof\x12\x16\n" +
 	"\x06folder\x18\x01 \x01(\x04R\x06folder\x121\n" +
 	"\bstanding\x18\x02 \x01(\x0e2\x15.vouch.Proof.StandingR\bstanding\x12\x18\n" +
 	"\alacking\x18\x03 \x03(\x06R\alacking\x12+\n" +
-	"\bretained\x18\x04 \x03(\v2\x0f.vouch.RevisionR\bretained\"/\n" +
+	"\bretained\x18\x04 \x03(\v2\x0f.vouch.RevisionR\bretained\x12\x1f\n" +
+	"\vreread_next\x18\x05 \x01(\x04R\n" +
+	"rereadNext\"/\n" +
 	"\bStanding\x12\r\n" +
 	"\tFORGOTTEN\x10\x00\x12\n" +
 	"\n" +

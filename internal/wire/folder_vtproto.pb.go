@@ -274,6 +274,7 @@ func (m *Claim) CloneVT() *Claim {
 	r := new(Claim)
 	r.Folder = m.Folder
 	r.Position = m.Position.CloneVT()
+	r.RereadFrom = m.RereadFrom
 	if rhs := m.Revisions; rhs != nil {
 		tmpContainer := make([]*Revision, len(rhs))
 		for k, v := range rhs {
@@ -299,6 +300,7 @@ func (m *Proof) CloneVT() *Proof {
 	r := new(Proof)
 	r.Folder = m.Folder
 	r.Standing = m.Standing
+	r.RereadNext = m.RereadNext
 	if rhs := m.Lacking; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -874,6 +876,9 @@ func (this *Claim) EqualVT(that *Claim) bool {
 			}
 		}
 	}
+	if this.RereadFrom != that.RereadFrom {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -921,6 +926,9 @@ func (this *Proof) EqualVT(that *Proof) bool {
 				return false
 			}
 		}
+	}
+	if this.RereadNext != that.RereadNext {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1767,6 +1775,11 @@ func (m *Claim) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.RereadFrom != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RereadFrom))
+		i--
+		dAtA[i] = 0x20
+	}
 	if len(m.Revisions) > 0 {
 		for iNdEx := len(m.Revisions) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Revisions[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -1826,6 +1839,11 @@ func (m *Proof) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.RereadNext != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RereadNext))
+		i--
+		dAtA[i] = 0x28
 	}
 	if len(m.Retained) > 0 {
 		for iNdEx := len(m.Retained) - 1; iNdEx >= 0; iNdEx-- {
@@ -2479,6 +2497,9 @@ func (m *Claim) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.RereadFrom != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.RereadFrom))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2503,6 +2524,9 @@ func (m *Proof) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.RereadNext != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.RereadNext))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4352,6 +4376,25 @@ func (m *Claim) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RereadFrom", wireType)
+			}
+			m.RereadFrom = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RereadFrom |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4527,6 +4570,25 @@ func (m *Proof) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RereadNext", wireType)
+			}
+			m.RereadNext = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RereadNext |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7198,6 +7260,25 @@ func (m *Claim) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RereadFrom", wireType)
+			}
+			m.RereadFrom = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RereadFrom |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7373,6 +7454,25 @@ func (m *Proof) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RereadNext", wireType)
+			}
+			m.RereadNext = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RereadNext |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

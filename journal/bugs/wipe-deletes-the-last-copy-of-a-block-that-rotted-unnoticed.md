@@ -3,5 +3,7 @@
 - **Case:** A wipe "keeps whatever may be nowhere else". Every server's copy of a block has rotted, and nothing has read it since.
 - **Found by:** A tester (a model), on the real programs. It repeats, and passes without its trigger.
 - **Cause,** from reading: A wipe asks whether the servers list each block, and not whether it reads right.
-- **Fix:** Open. None has been tried.
-- **Marked test:** `issues/wipes-of-rotten-blocks/wipe-deletes-the-last-copy-of-a-block-that-rotted-unnoticed`.
+- **Fix:** once it has stored the servers' word for every folder, the device has them read the blocks, 64 MiB at a time, for up to a minute. It keeps each file with a block that has no good copy.
+- **Why a minute:** reading a full laptop takes tens of minutes, in which a thief has the files. No rule gives both at once, so blocks that the minute does not reach still go by the servers' lists. `fsck` before the order covers them.
+- **Cost:** a wipe begins up to a minute later.
+- **Tests:** `TestAWipeKeepsAFileWhoseBlockHasRottedUnnoticed`, `issues/wipes-of-rotten-blocks/wipe-deletes-the-last-copy-of-a-block-that-rotted-unnoticed`.

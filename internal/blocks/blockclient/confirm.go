@@ -78,6 +78,11 @@ func (c *Client) Secure(ctx context.Context, folder, epoch uint64, hashes []wire
 	return c.spread(ctx, folder, epoch, missing)
 }
 
+// Rotten is Gone, but has the servers read each block.
+func (c *Client) Rotten(ctx context.Context, folder uint64, hashes []wire.Hash) (missing []wire.Hash, err error) {
+	return c.probe(ctx, folder, hashes, inquiry{final: true, depth: wire.ProbeRequest_REREAD})
+}
+
 // probe asks in rounds, so that no number of blocks makes a server seem slow, or holds up others' calls to it.
 func (c *Client) probe(ctx context.Context, folder uint64, hashes []wire.Hash, how inquiry) (missing []wire.Hash, err error) {
 	atOnce := lookupsAtOnce

@@ -55,6 +55,9 @@ func enrolling(cmd *cobra.Command, getToken func(arg, state string) (string, err
 			}
 			*mount = filepath.Join(home, "Vouch")
 		}
+		if err := device.CheckEnrolment(state, *mount, share); notEnrolled == nil && err != nil {
+			return err
+		}
 		token, err := getToken(args[0], state)
 		if err != nil {
 			return err

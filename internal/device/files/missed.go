@@ -7,6 +7,7 @@ import (
 
 	"vouch/internal/device/entry"
 	"vouch/internal/device/postponed"
+	"vouch/internal/device/race"
 	"vouch/internal/wire"
 )
 
@@ -124,18 +125,9 @@ func (c *Core) weighAgainstMoves(e *file, revision *wire.Revision) {
 		clear(c.overwrites)
 	case revision.WroteContent() && revision.Kind == wire.Kind_FILE && !revision.Deleted && e.Alive():
 		c.overwrites[revision.Device] = revision
-	case revision.Deleted && !f.RolledBack && !isRenamedOver(e.Remote, c.overwrites[revision.Device], revision):
+	case revision.Deleted && !f.RolledBack && !race.IsRenamedOver(e.Remote, c.overwrites[revision.Device], revision):
 		c.moveIfCarried(e, revision.First)
 	}
-}
-
-// maxBetweenHalves is how far apart in the log the two halves of a rename are looked for.
-const maxBetweenHalves = 64
-
-// isRenamedOver reports whether a deletion is the second half of a rename, whose first was its author's last overwrite.
-func isRenamedOver(deleted, overwrite, deletion *wire.Revision) bool {
-	return overwrite != nil && deleted != nil && deleted.Kind == wire.Kind_FILE && overwrite.File != deletion.File && overwrite.Seq < deletion.Seq &&
-		deletion.Seq-overwrite.Seq <= maxBetweenHalves && entry.SameContent(deleted.Content, overwrite.Content)
 }
 
 func (c *Core) moveIfCarried(e *file, deletion *wire.FirstCommit) {

@@ -56,6 +56,7 @@ func (v forWipe) Leftovers() (bytes int64, _ error) {
 		for n := range v.c.working {
 			delete(leftovers, uint64(n.work.draft.ID())) // A new file's draft is its body.
 		}
+		v.c.rounds.StrikeUsed(leftovers)
 		unused = slices.Collect(maps.Keys(leftovers))
 	})
 	for _, body := range unused {

@@ -63,6 +63,16 @@ func (r *Rounds) Live(id uint64) *Tracked {
 	return nil
 }
 
+// StrikeUsed takes from some bodies those whose versions an op or an errand keeps.
+func (r *Rounds) StrikeUsed(bodies map[uint64]struct{}) {
+	for id, t := range r.tracked {
+		if t.users > 0 {
+			delete(bodies, id)
+			delete(bodies, uint64(t.Version.Manifest().Body))
+		}
+	}
+}
+
 // Use keeps a version for an op or an errand, until Release. Both take nil.
 func (r *Rounds) Use(t *Tracked) {
 	if t != nil {

@@ -35,7 +35,7 @@ type Core interface {
 	Drop(tree.Key)
 	DropBytes(k tree.Key, bytes int64)
 	Settle(thoroughly bool) error
-	// Leftovers gives up downloads, and counts the bytes in the store that no entry uses.
+	// Leftovers gives up downloads, and counts the bytes in the store that no entry or op uses.
 	Leftovers() (int64, error)
 	// RewriteLogs rids the index and the journal of the names, links and attributes that they once had.
 	RewriteLogs() error
@@ -159,7 +159,7 @@ func (w wiper) entry(e tree.File) {
 	case fate == drop && !w.needed[e.ID]:
 		w.Drop(e.Key)
 		return
-	case e.Kind == wire.Kind_DIRECTORY, fate == keep && !e.Exists():
+	case e.Kind == wire.Kind_DIRECTORY, fate == keep && !e.Exists() && !w.SendsBytes(e.Key):
 	case fate == keep:
 		if w.report.Kept++; len(w.report.Paths) < wire.MaxWipePaths {
 			w.report.Paths = append(w.report.Paths, []byte(w.Path(e)))

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 
+	"vouch/internal/meta/formats"
 	"vouch/internal/meta/kv"
 	"vouch/internal/rpc"
 	"vouch/internal/wire"
@@ -27,9 +28,30 @@ func Wipes(r kv.Reader, request *wire.AccessRequest) (_ *wire.Wipes, err error) 
 // WipeOf returns the order for a device's name and key, or an empty one.
 func WipeOf(r kv.Reader, asker *wire.Wipe) (_ *wire.Wipe, err error) {
 	defer kv.Catch(&err)
-	order := cmp.Or(kv.Load[wire.Wipe](r, wipeKey(asker)), &wire.Wipe{})
+	order := cmp.Or(orderFor(r, asker), &wire.Wipe{})
+	order.Key = asker.Key
 	order.Restored = loadState(r).Restored
 	return order, nil
+}
+
+// noKey stands for that of a name which has none listed.
+var noKey = []byte{0}
+
+// orderFor returns a device's order, or nil. A cluster that has gone back may have lost a name's latest key,
+// so there the order for a name that is still revoked holds for whoever has that name.
+func orderFor(r kv.Reader, asker *wire.Wipe) *wire.Wipe {
+	order, device := kv.Load[wire.Wipe](r, wipeKey(asker)), loadDevice(r, asker.Device)
+	if order != nil || !device.GetRevoked() || loadState(r).Restored == 0 {
+		return order
+	}
+	return kv.Load[wire.Wipe](r, wipeKey(&wire.Wipe{Device: asker.Device, Key: lastKey(device)}))
+}
+
+func lastKey(device *wire.Device) []byte {
+	if device != nil && len(device.LastKey()) != 0 {
+		return device.LastKey()
+	}
+	return noKey
 }
 
 // orderWipes takes a name's present key, unless an order that is being repeated brings its own.
@@ -39,6 +61,9 @@ func (m *machine) orderWipes(all []*wire.Wipe) error {
 		device, order := loadDevice(m.tx, given.Device), &wire.Wipe{Device: given.Device, Key: given.Key, OrderedNs: cmp.Or(given.OrderedNs, m.command.TimeNs)}
 		if len(order.Key) == 0 {
 			order.Key = device.GetPublicKey()
+		}
+		if last := lastKey(device); len(order.Key) == 0 && m.command.Format >= formats.LostKeys && device != nil && (m.state.Restored != 0 || !bytes.Equal(last, noKey)) {
+			order.Key = last
 		}
 		if enrolled(device) && bytes.Equal(order.Key, device.PublicKey) {
 			return rpc.Errorf(rpc.Invalid, "%s is not revoked, so it cannot be wiped", device.Name)
@@ -63,6 +88,9 @@ func (m *machine) orderWipes(all []*wire.Wipe) error {
 // recordWipe audits only a device's first success, so that a thief's cannot fill the log.
 func (m *machine) recordWipe(told *wire.Wipe) {
 	order := kv.Load[wire.Wipe](m.tx, wipeKey(told))
+	if m.command.Format >= formats.LostKeys {
+		order = orderFor(m.tx, told)
+	}
 	if !AwaitsReport(order) {
 		return
 	}
