@@ -8,6 +8,8 @@
 
 **Fix.** A database is held and not torn. If its draft is broken, a log that has never been started again stays: with the last save it is the whole database. Only a journal's loss bears on recovery.
 
-**Cost.** None. A log that an earlier run had started again and kept (`persist_wal`) still goes to quarantine with a broken draft, since its header does not say whether the last save has the earlier frames.
+**Cost.** One look for a log beside each file as its edit begins.
+
+**The second fix.** A log that an earlier run had started again and kept (`persist_wal`) still went to quarantine. A draft now notes the log's header as it begins, and the log stays if that has not changed (`TestAPowerCutInACheckpointKeepsALogThatWasLastStartedBeforeIt`). Comparing frames with the last save was rejected: a page that is changed and changed back would pass.
 
 **Test.** `TestAPowerCutInACheckpointKeepsTheLog` and `TestAKilledProgramKeepsCommitsThatItNeverSynced`.

@@ -47,16 +47,26 @@ func isApplied(log, database *File) bool {
 	return true
 }
 
-// IsFirstLog reports whether SQLite wrote a database's log here, and has never started it again. It then has every
-// commit since the database's last save, so the two are whole without what a checkpoint has written since.
-func (d Directory) IsFirstLog(name string) bool {
-	log, database := d(Log(name)), d(name)
-	if log == nil || database == nil || log.JournalOf != database.Inode {
-		return false
+// LogStart returns the header of a log that SQLite wrote here for a database, or nil. It changes whenever the log is started again.
+func (d Directory) LogStart(name string) []byte {
+	log := d(Log(name))
+	if log == nil || d(name) == nil || log.JournalOf != d(name).Inode {
+		return nil
 	}
 	header := make([]byte, logHeaderSize)
-	n, _ := log.Bytes.ReadAt(header, 0)
-	return n == len(header) && writeAheadLog.begins(header) && number(header[12:]) == 0
+	if n, _ := log.Bytes.ReadAt(header, 0); n < len(header) || !writeAheadLog.begins(header) {
+		return nil
+	}
+	return header
+}
+
+// HasWholeLog asks whether a log has never been started again, or not since its database's draft began with this LogStart. It then
+// has every commit since the database's last save, so the two are whole without what a checkpoint has written since.
+func HasWholeLog(began []byte) func(Directory, string) bool {
+	return func(d Directory, name string) bool {
+		header := d.LogStart(name)
+		return header != nil && (number(header[12:]) == 0 || bytes.Equal(header, began))
+	}
 }
 
 // commits is the database as of a log's last commit.

@@ -259,6 +259,7 @@ type Entry struct {
 	JournalOf        uint64                 `protobuf:"fixed64,50,opt,name=journal_of,json=journalOf,proto3" json:"journal_of,omitempty"`         // On a journal that SQLite began here: its database's inode.
 	OnlyCopy         bool                   `protobuf:"varint,21,opt,name=only_copy,json=onlyCopy,proto3" json:"only_copy,omitempty"`             // Set by earlier releases only: the servers may have lost the saved content.
 	Intended         *wire.Place            `protobuf:"bytes,22,opt,name=intended,proto3" json:"intended,omitempty"`                              // Until its first op: the name that its writer opened, which a revision has taken.
+	Continues        uint64                 `protobuf:"fixed64,197,opt,name=continues,proto3" json:"continues,omitempty"`                         // The file whose inode it took up, until somebody renames it.
 	KeptRevision     []byte                 `protobuf:"bytes,170,opt,name=kept_revision,json=keptRevision,proto3" json:"kept_revision,omitempty"` // Until its first op: the revision of a database that it holds for the programs which have that open.
 	ChangedNs        int64                  `protobuf:"fixed64,40,opt,name=changed_ns,json=changedNs,proto3" json:"changed_ns,omitempty"`         // When anything about its inode last changed here: its ctime.
 	Lineage          uint64                 `protobuf:"fixed64,42,opt,name=lineage,proto3" json:"lineage,omitempty"`                              // What locks know it by, if not its inode: that of an earlier revision, which was open when it was replaced.
@@ -457,6 +458,13 @@ func (x *Entry) GetIntended() *wire.Place {
 		return x.Intended
 	}
 	return nil
+}
+
+func (x *Entry) GetContinues() uint64 {
+	if x != nil {
+		return x.Continues
+	}
+	return 0
 }
 
 func (x *Entry) GetKeptRevision() []byte {
@@ -906,6 +914,7 @@ type Draft struct {
 	InPlace       bool     `protobuf:"varint,6,opt,name=in_place,json=inPlace,proto3" json:"in_place,omitempty"` // It changed saved bytes.
 	Held          string   `protobuf:"bytes,8,opt,name=held,proto3" json:"held,omitempty"`                       // Why, once it is held.
 	Recovery      Recovery `protobuf:"varint,50,opt,name=recovery,proto3,enum=vouch.entry.Recovery" json:"recovery,omitempty"`
+	LogStart      []byte   `protobuf:"bytes,197,opt,name=log_start,json=logStart,proto3" json:"log_start,omitempty"`       // The header of the SQLite log beside it, as it began.
 	BuiltOn       bool     `protobuf:"varint,51,opt,name=built_on,json=builtOn,proto3" json:"built_on,omitempty"`          // It was written to while held, or through several handles, so it may hold finished saves.
 	Appended      bool     `protobuf:"varint,52,opt,name=appended,proto3" json:"appended,omitempty"`                       // While held, it was only appended to.
 	Closed        bool     `protobuf:"varint,55,opt,name=closed,proto3" json:"closed,omitempty"`                           // Its writers have closed it, and their fate is awaited.
@@ -1005,6 +1014,13 @@ func (x *Draft) GetRecovery() Recovery {
 		return x.Recovery
 	}
 	return Recovery_UNRECOVERABLE
+}
+
+func (x *Draft) GetLogStart() []byte {
+	if x != nil {
+		return x.LogStart
+	}
+	return nil
 }
 
 func (x *Draft) GetBuiltOn() bool {
@@ -1504,7 +1520,7 @@ var File_entry_proto protoreflect.FileDescriptor
 
 const file_entry_proto_rawDesc = "" +
 	"\n" +
-	"\ventry.proto\x12\vvouch.entry\x1a\vmodel.proto\"\xb6\t\n" +
+	"\ventry.proto\x12\vvouch.entry\x1a\vmodel.proto\"\xd5\t\n" +
 	"\x05Entry\x12\x1f\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\v.vouch.KindR\x04kind\x12\"\n" +
 	"\x05place\x18\x02 \x01(\v2\f.vouch.PlaceR\x05place\x12)\n" +
@@ -1532,7 +1548,8 @@ const file_entry_proto_rawDesc = "" +
 	"\n" +
 	"journal_of\x182 \x01(\x06R\tjournalOf\x12\x1b\n" +
 	"\tonly_copy\x18\x15 \x01(\bR\bonlyCopy\x12(\n" +
-	"\bintended\x18\x16 \x01(\v2\f.vouch.PlaceR\bintended\x12$\n" +
+	"\bintended\x18\x16 \x01(\v2\f.vouch.PlaceR\bintended\x12\x1d\n" +
+	"\tcontinues\x18\xc5\x01 \x01(\x06R\tcontinues\x12$\n" +
 	"\rkept_revision\x18\xaa\x01 \x01(\fR\fkeptRevision\x12\x1d\n" +
 	"\n" +
 	"changed_ns\x18( \x01(\x10R\tchangedNs\x12\x18\n" +
@@ -1585,7 +1602,7 @@ const file_entry_proto_rawDesc = "" +
 	"\x06parent\x18\x02 \x01(\fR\x06parent\x12\x16\n" +
 	"\x06blocks\x18\x03 \x03(\rR\x06blocks\x12 \n" +
 	"\voverwritten\x18\x04 \x01(\bR\voverwritten\x12\x16\n" +
-	"\x06synced\x18\x05 \x01(\bR\x06synced\"\xa1\x04\n" +
+	"\x06synced\x18\x05 \x01(\bR\x06synced\"\xbf\x04\n" +
 	"\x05Draft\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x121\n" +
 	"\n" +
@@ -1596,7 +1613,8 @@ const file_entry_proto_rawDesc = "" +
 	"\ttruncated\x18\x05 \x01(\bR\ttruncated\x12\x19\n" +
 	"\bin_place\x18\x06 \x01(\bR\ainPlace\x12\x12\n" +
 	"\x04held\x18\b \x01(\tR\x04held\x121\n" +
-	"\brecovery\x182 \x01(\x0e2\x15.vouch.entry.RecoveryR\brecovery\x12\x19\n" +
+	"\brecovery\x182 \x01(\x0e2\x15.vouch.entry.RecoveryR\brecovery\x12\x1c\n" +
+	"\tlog_start\x18\xc5\x01 \x01(\fR\blogStart\x12\x19\n" +
 	"\bbuilt_on\x183 \x01(\bR\abuiltOn\x12\x1a\n" +
 	"\bappended\x184 \x01(\bR\bappended\x12\x16\n" +
 	"\x06closed\x187 \x01(\bR\x06closed\x12\x12\n" +

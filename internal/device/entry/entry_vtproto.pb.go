@@ -43,6 +43,7 @@ func (m *Entry) CloneVT() *Entry {
 	r.OldJournal = m.OldJournal
 	r.JournalOf = m.JournalOf
 	r.OnlyCopy = m.OnlyCopy
+	r.Continues = m.Continues
 	r.ChangedNs = m.ChangedNs
 	r.Lineage = m.Lineage
 	r.Height = m.Height
@@ -279,6 +280,11 @@ func (m *Draft) CloneVT() *Draft {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
 		r.Parent = tmpBytes
+	}
+	if rhs := m.LogStart; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.LogStart = tmpBytes
 	}
 	if rhs := m.Writer; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
@@ -604,6 +610,9 @@ func (this *Entry) EqualVT(that *Entry) bool {
 	if string(this.KeptRevision) != string(that.KeptRevision) {
 		return false
 	}
+	if this.Continues != that.Continues {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -849,6 +858,9 @@ func (this *Draft) EqualVT(that *Draft) bool {
 		return false
 	}
 	if this.OfNewFile != that.OfNewFile {
+		return false
+	}
+	if string(this.LogStart) != string(that.LogStart) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1107,6 +1119,14 @@ func (m *Entry) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Continues != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Continues))
+		i--
+		dAtA[i] = 0xc
+		i--
+		dAtA[i] = 0xa9
 	}
 	if len(m.KeptRevision) > 0 {
 		i -= len(m.KeptRevision)
@@ -1942,6 +1962,15 @@ func (m *Draft) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.LogStart) > 0 {
+		i -= len(m.LogStart)
+		copy(dAtA[i:], m.LogStart)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.LogStart)))
+		i--
+		dAtA[i] = 0xc
+		i--
+		dAtA[i] = 0xaa
 	}
 	if m.OfNewFile {
 		i--
@@ -2796,6 +2825,9 @@ func (m *Entry) SizeVT() (n int) {
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.Continues != 0 {
+		n += 10
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3040,6 +3072,10 @@ func (m *Draft) SizeVT() (n int) {
 	}
 	if m.OfNewFile {
 		n += 3
+	}
+	l = len(m.LogStart)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4049,6 +4085,16 @@ func (m *Entry) UnmarshalVT(dAtA []byte) error {
 				m.KeptRevision = []byte{}
 			}
 			iNdEx = postIndex
+		case 197:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Continues", wireType)
+			}
+			m.Continues = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Continues = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5504,6 +5550,40 @@ func (m *Draft) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.OfNewFile = bool(v != 0)
+		case 197:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LogStart", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.LogStart = append(m.LogStart[:0], dAtA[iNdEx:postIndex]...)
+			if m.LogStart == nil {
+				m.LogStart = []byte{}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

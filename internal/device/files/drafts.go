@@ -7,6 +7,7 @@ import (
 	"syscall"
 
 	"vouch/internal/device/content"
+	"vouch/internal/device/database"
 	"vouch/internal/device/entry"
 	"vouch/internal/device/held"
 	"vouch/internal/device/intent"
@@ -211,6 +212,9 @@ func (c *Core) startDraft(n *node, blank bool) error {
 
 func (c *Core) beginWork(n *node, draft *content.Draft, attributes *wire.Attributes) {
 	record := held.Record{Draft: &entry.Draft{Id: uint64(draft.ID()), Attributes: attributes, Op: c.newOpID()}}
+	if e := c.entryOf(n); e.exists() && e.Saved != nil {
+		record.LogStart = ask(c, e.folder, e.Place, database.Directory.LogStart)
+	}
 	n.work = &work{Draft: intent.Draft{Record: record, Ctime: c.now()}, draft: draft}
 	c.working[n] = struct{}{}
 	c.rebuilder.NoteOrder()

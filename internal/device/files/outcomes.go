@@ -102,7 +102,7 @@ func (c *Core) reassign(ops []*op, to key) {
 func (c *Core) refused(o *op, e *file) {
 	reason := "the servers refused it: " + o.Outcome.Reason
 	switch {
-	case o.Outcome.Reason == wire.WasPurged && o.Outcome.File == o.Entry:
+	case o.Outcome.Reason == wire.WasPurged && (o.Outcome.File == o.Entry || e != nil && e.Remote == nil && e.Continues != 0 && o.Outcome.File == e.Continues):
 		if e != nil {
 			c.dropPurged(e)
 		}

@@ -41,7 +41,7 @@ func (c *Core) divert(e *file) {
 // continueFrom has a new entry sync, or stay, as the one did whose inode it takes up.
 func (c *Core) continueFrom(e *file, lost *orphan) {
 	if lost.parent != nil {
-		e.Sharing = entry.Sharing_CONTINUED
+		e.Sharing, e.Continues = entry.Sharing_CONTINUED, lost.entry
 	} else if old := c.get(key{e.folder, lost.entry}); old.exists() {
 		e.Ignored = old.isPrivate()
 	} else {

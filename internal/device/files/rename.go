@@ -172,7 +172,7 @@ func (c *Core) move(p Process, e *file, place *wire.Place) {
 		} else if replacesEqual && !e.isDir() || c.putsDraftInPlace(e, place) {
 			e = c.split(e)
 		}
-		e.Place, e.Intended, e.Refused = place, nil, ""
+		e.Place, e.Intended, e.Refused, e.Continues = place, nil, "", 0
 		c.placeSave(e, judged)
 		m.Renamed(e.view())
 		c.save(e)

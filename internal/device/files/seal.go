@@ -188,7 +188,7 @@ func (c *Core) setAside(n *node, judged verdict.Verdict, reason string) {
 		c.noteIncident(aside.Path, judged)
 	}
 	e := entries[0]
-	keepsLog := judged != verdict.Held && e.Saved != nil && n.work.Recovery != entry.Recovery_UNRECOVERABLE && ask(c, e.folder, e.Place, database.Directory.IsFirstLog)
+	keepsLog := judged != verdict.Held && e.Saved != nil && n.work.Recovery != entry.Recovery_UNRECOVERABLE && ask(c, e.folder, e.Place, database.HasWholeLog(n.work.LogStart))
 	if !keepsLog {
 		c.setJournalsAside(e, aside.Reason)
 	}

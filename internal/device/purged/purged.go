@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"vouch/internal/device/database"
+	"vouch/internal/device/entry"
 	"vouch/internal/device/index"
 	"vouch/internal/device/quarantine"
 	"vouch/internal/device/tree"
@@ -21,7 +22,7 @@ import (
 
 // Core is what a Purger asks of the file system.
 type Core interface {
-	tree.Tree
+	tree.Host
 	// Drop keeps nothing of a file, not even work that builds on it. The core is locked.
 	Drop(tree.Key)
 	// SetAsideSince quarantines the unsent saves, draft and journals that a file has gained since a time. The core is locked.
@@ -116,7 +117,7 @@ func (p Purger) Take(folder uint64, purges []*wire.Purge) error {
 	if len(purges) == 0 {
 		return nil
 	}
-	d := newDoomed(folder)
+	d, offshoots := newDoomed(folder), p.offshoots(folder)
 	tree.InChunks(p.Core, purges, func(purge *wire.Purge) {
 		f := tree.FolderWithID(p.Core, folder)
 		if f == nil || purge.File <= wire.RootDirectory {
@@ -133,11 +134,48 @@ func (p Purger) Take(folder uint64, purges []*wire.Purge) error {
 			}
 			p.Core.Drop(e.Key)
 		}
+		for _, k := range offshoots[purge.File] {
+			if p.stemOf(p.Core.Get(k)) != purge.File {
+				continue
+			} else if _, within, _ := strings.Cut(p.Core.Path(p.Core.Get(k)), "/"); purge.Repeated {
+				p.Core.SetAsideSince(k, purge.TimeNs, savedBetween)
+			} else {
+				d.paths[within] = true
+			}
+			d.files[k.ID] = true
+			p.Core.Drop(k)
+		}
 		if f.Rebuilding {
 			p.remember(f, purge)
 		}
 	})
 	return errors.Join(p.Core.FinishErrands(), p.drop(d))
+}
+
+// stemOf returns the file from which sync has set an entry apart, unless the servers have that as one of its own. Otherwise it is zero.
+func (p Purger) stemOf(e tree.File) uint64 {
+	if !e.Exists() || e.Remote != nil {
+		return 0
+	} else if ops := p.Core.OpsOf(e.Key); len(ops) > 0 && ops[0].Op.Verb == wire.Op_WRITE && e.ConflictOf != 0 {
+		return e.ConflictOf
+	}
+	return e.Continues
+}
+
+// offshoots lists such entries by that file. The core is not locked.
+func (p Purger) offshoots(folder uint64) map[uint64][]tree.Key {
+	found := map[uint64][]tree.Key{}
+	for _, f := range tree.AllFolders(p.Core) {
+		if f.Id != folder {
+			continue
+		}
+		p.Core.Skim(f, func(uint64, entry.Plain) bool { return false }, func(e tree.File) {
+			if stem := p.stemOf(e); stem != 0 {
+				found[stem] = append(found[stem], e.Key)
+			}
+		})
+	}
+	return found
 }
 
 func sumOf(within []byte) uint64 {
