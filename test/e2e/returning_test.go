@@ -2,12 +2,14 @@ package e2e
 
 import (
 	"errors"
+	"os"
 	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"vouch/internal/device"
+	"vouch/internal/identity"
 	"vouch/internal/testbed"
 	"vouch/internal/testbed/known"
 )
@@ -58,8 +60,11 @@ func TestALoginLiftsNoOrderAndTakesNoOtherDevicesPlace(t *testing.T) {
 	s.RunAdmin("member", "add", "shared", name).OK()
 	s.RunAdmin("device", "freeze", name).OK()
 	s.RunAdmin("device", "revoke", name).OK()
-	_, code := s.login(old, "ana", "--mount", t.TempDir())
+	obstacle := old + "/state/" + identity.PendingKeyFile
+	require.NoError(t, os.MkdirAll(obstacle+"/full", 0o700))
+	_, code := s.login(old, "ana")
 	require.Equal(t, 1, code, "it fails once it has its token")
+	require.NoError(t, os.RemoveAll(obstacle))
 	s.requireLogin(old, "ana")
 	require.Contains(t, s.RunAdmin("device", "list").OK(), "frozen")
 	require.NotContains(t, s.RunAdmin("member", "list", "shared").OK(), name)

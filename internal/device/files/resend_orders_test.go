@@ -123,23 +123,18 @@ func TestAQueuedDeletionIsNotSentWithoutTheCopyThatWasSavedBeforeIt(t *testing.T
 	})
 }
 
-func TestASaveIsSentAgainWithTheEditsThatAColleagueMadeOnDemand(t *testing.T) {
-	inBothOrders(t, func(t *testing.T, s *servers, connect func(...*member)) {
+func TestNoDeviceSendsAColleaguesEditOfItsSaveAgain(t *testing.T) {
+	inBubble(t, func(t *testing.T, s *servers) {
 		ana, ben, base := s.join("ana"), s.join("ben"), noise(1, wire.BlockSize+megabyte)
 		ana.write("cut", base)
 		strike := s.disaster(ana, ben)
 		ana.open("cut", os.O_WRONLY).write("ana").close()
 		settle(ana, ben)
-		_, err := ben.Evict("shared", nil)
-		require.NoError(t, err)
-		for range 2 {
-			ben.open("cut", os.O_WRONLY|os.O_APPEND).write("ben").close()
-			settle(ben, ana)
-		}
+		ben.open("cut", os.O_WRONLY|os.O_APPEND).write("damage").close()
+		settle(ben, ana)
 		strike()
-		connect(ana, ben)
-		for _, m := range []*member{ana, ben} {
-			require.Equal(t, brief(tree{"cut": "ana" + base[3:] + "benben"}), brief(m.tree()))
-		}
+		connectInTurn(ana)
+		require.Equal(t, brief(tree{"cut": base}), brief(requireSame(ana)))
+		require.Len(t, ana.quarantined(), 1)
 	})
 }

@@ -23,7 +23,6 @@ type File struct {
 	HasBytes bool // The device has what Last's content does not share with Base.
 	Evicted  bool // It shows that content, and has not.
 	Rewound  Work // What administrators have done to it, whether or not the servers lack that.
-	Patched  Work // See Patched.
 
 	base, head *wire.Revision // The last on the servers that the work was built on, and the last of all.
 	origin     *wire.Revision // The last up to base that had Work.Content.

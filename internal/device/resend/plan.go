@@ -56,7 +56,7 @@ func Make(files []*File, tree Tree) Plan {
 	lost := map[uint64]*wire.Revision{}
 	for _, f := range files {
 		lost[f.ID] = f.Last
-		p.add(f.asRewound().asPatched().without(tree.Undoings).decide())
+		p.add(f.asRewound().without(tree.Undoings).decide())
 	}
 	for _, c := range slices.Clone(p.all) {
 		if c.arrives() {

@@ -104,9 +104,6 @@ func (c *Crossing) askAbout(heads []*wire.Revision) (files []*resend.File, _ err
 			if file.Work, file.Rewound = c.workAgainst(head), c.rewindsOf(k); !c.gapsIn(k).Before(HistoryOf(c.Folder)) {
 				file.Followed = c.followed
 			}
-			if !c.missedOrder { // That may have undone the edits.
-				file.Patched = c.patchesOf(k)
-			}
 		})
 		if files = append(files, file); head.Deleted || file.Work.Seq != 0 && !file.SeeOnly(head) {
 			group.Go(func() error { return c.readHistory(ctx, file) })
@@ -146,7 +143,6 @@ func (c *Crossing) sendAgain(files []*resend.File, deletions []*wire.Revision) {
 	for _, file := range worked {
 		k := c.Folder.Key(file.ID)
 		c.cfg.Index.Delete(c.rewoundKey(k))
-		c.cfg.Index.Delete(c.patchedKey(k))
 		c.SetWork(k, file.Remaining(c.WorkOn(k)).Encode())
 	}
 	for _, file := range files { // What the servers never had is its author's to send.

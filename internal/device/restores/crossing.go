@@ -31,8 +31,6 @@ type Crossing struct {
 	undoings resend.Undoings
 	unproven bool   // Nothing says whether the histories are one,
 	shared   uint64 // beyond this position.
-
-	missedOrder bool // An administrator undid somebody's work, unseen here.
 }
 
 // Cross judges a snapshot before any of it is applied. A position that has expired is lost if the servers say so, if the histories part before it, or after a
@@ -45,7 +43,6 @@ func (k *Keeper) Cross(f *tree.Folder, first *wire.SnapshotReply, eachPage func(
 		parting := func(forks []*wire.Fork) uint64 { return safe.Parting(forksOf(f.Forks), forksOf(forks)) }
 		c.Parting, c.undoings = parting(first.Forks), resend.Missed(first.Undoings, k.cfg.Device, f.Cursor, parting)
 		c.Lost, c.Diverged = resend.Lost(first.Undoings, f.Cursor, f.Forks), f.RolledBack
-		c.missedOrder = c.Lost.HeardNs > f.Cursor.GetTimeNs()
 		cursor, known = f.Cursor, cmp.Or(f.Cursor, f.Taking)
 		restored = k.grants[f].restored != k.Known(f) && !slices.Contains(k.grants[f].recoveries, k.Known(f))
 		for range k.core.Children(f.Root()) {

@@ -21,24 +21,8 @@ func (k *Keeper) rewoundKey(file tree.Key) []byte {
 	return k.cfg.Tables.Work.In(file.Folder, file.ID, 0)
 }
 
-// patchedKey is where the last of colleagues' edits to this device's save is kept.
-func (k *Keeper) patchedKey(file tree.Key) []byte {
-	return k.cfg.Tables.Work.In(file.Folder, file.ID, 1)
-}
-
 // unseenKey holds the position of a folder's last snapshot, which does not say who deleted what it lacks.
 func (k *Keeper) unseenKey(f *tree.Folder) []byte { return k.cfg.Tables.Restore.In(f, 0) }
-
-func (k *Keeper) patchesOf(file tree.Key) resend.Work {
-	return resend.Decode(k.cfg.Index.Get(k.patchedKey(file)))
-}
-
-// patchesOwn reports a revision that keeps blocks of this device's save, or of an earlier such edit.
-func (k *Keeper) patchesOwn(e tree.File, revision *wire.Revision) bool {
-	before := e.Remote.GetContent()
-	return before.GetSize() >= wire.BlockSize && !entry.SameContent(before, revision.Content) && entry.SharesBlocks(before, revision.Content) &&
-		(k.WorkOn(e.Key).Wrote(before) || k.patchesOf(e.Key).Wrote(before))
-}
 
 // WorkOn returns what this device has done to a file.
 func (k *Keeper) WorkOn(file tree.Key) resend.Work {
@@ -71,8 +55,6 @@ func (k *Keeper) Learn(e tree.File, revision *wire.Revision) (step resend.Step, 
 		k.SetWork(e.Key, k.WorkOn(e.Key).Record(e.Remote, revision, made.GetOp(), made.SendsAgain(), HistoryOf(e.Folder)).Encode())
 	case revision.ByAdministrator():
 		k.cfg.Index.Put(k.rewoundKey(e.Key), k.rewindsOf(e.Key).Rewound(e.Remote, revision).Encode())
-	case e.Place != nil && k.patchesOwn(e, revision):
-		k.cfg.Index.Put(k.patchedKey(e.Key), resend.Patched(revision).Encode())
 	case revision.First != nil && e.Place == nil && !k.core.HasOp(e.Key, follows):
 		if step, is := k.WorkOn(e.Key).DeleteAgain(revision, k.queuedDeletion(e.Key)); is {
 			return step, &Crossing{Keeper: k, Folder: e.Folder, to: revision.Seq}

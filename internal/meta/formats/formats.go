@@ -83,6 +83,6 @@ const (
 	Returns        = 5 // A device that logs in again keeps what is held against it.
 	Leavers        = 5 // A token ends with its maker, and no ended token or key returns when the group goes back.
 	NewestBackup   = 5 // Decisions count as kept only beside it.
-	LostKeys = 5 // A wipe is ordered even for a name whose key a restore has lost.
+	LostKeys       = 5 // A wipe is ordered even for a name whose key a restore has lost.
 	PublicSubjects = 5 // Accounts outlast a new client id.
 )
