@@ -28,7 +28,6 @@ These are not taken yet, so main has their bugs:
 | Entry in its `journal/bugs` | Kind |
 |---|---|
 | `a-lost-save-waited-for-its-turn` | `EIO` until a lost save is given up. With its fix, `TestAStaleIndexDoesNotTakeASentSave…` failed once, probably because a commit became an upload |
-| `a-sent-save-passed-for-a-colleagues` | A needless conflict copy. Its test passes on main without the fix |
 | `an-edit-ended-a-reads-patience` | `EIO` 3 s into an outage, in an edit of an arriving file |
 | `pieces-fill-a-quota` | A resumed upload counts twice. Its fix needs a shard format |
 | None | A returning device goes ahead of new saves as its 10 s run out, and skips a log that is mostly dead. `wait` on a revoked device names the unsent files at once |

@@ -28,7 +28,7 @@ type Errand struct {
 	Then      func() // Runs, with the core locked, once it is safely there.
 	// UnlessSent asks the servers for a save that they may have after all. Then nothing is kept.
 	UnlessSent *wire.HistoryRequest
-	WasSent    bool
+	SentAs     *wire.Revision
 }
 
 // List is the errands that are not done yet.
@@ -139,14 +139,16 @@ func (l *List) Run() (failure error) {
 
 func (l *List) run(job *Errand) (err error) {
 	if job.UnlessSent != nil {
-		if _, err := l.History(l.Core.Context(), job.UnlessSent); err != nil && rpc.CodeOf(err) != rpc.NotFound {
+		if reply, err := l.History(l.Core.Context(), job.UnlessSent); err != nil && rpc.CodeOf(err) != rpc.NotFound {
 			return err
-		} else if job.WasSent = err == nil; !job.WasSent {
+		} else if len(reply.GetRevisions()) > 0 {
+			job.SentAs = reply.Revisions[0]
+		} else {
 			job.UnlessSent = nil
 		}
 	}
 	switch {
-	case job.WasSent:
+	case job.SentAs != nil:
 	case job.Draft != nil && l.isOneCopyTooMany(job):
 		job.Draft.Discard()
 		l.Core.Locked(func() { l.Core.Notify(job.Path, tooManyCopies) })

@@ -132,10 +132,10 @@ func (c *Core) giveUp(o *op, reason string) {
 		job.UnlessSent = &wire.HistoryRequest{Folder: o.folder.Id, Revision: o.Op.Id}
 	}
 	job.Then = func() {
-		if job.WasSent {
-			c.drop(o)
-			o.folder.queue.Compact(len(o.folder.queue.Ops))
-			c.hashIfNext(o.folder)
+		if r := job.SentAs; r != nil { // It stays queued until the log brings that, which would otherwise pass for a colleague's.
+			o.State, o.Outcome = outbox.Answered, &wire.Outcome{Op: r.Id, File: r.File, Revision: r.Id, Seq: r.Seq}
+			c.finishAnswered(o.folder)
+			c.outbox.Sendable.Raise()
 			return
 		}
 		if c.noteIncident(path, judged); job.Version == nil {

@@ -184,6 +184,8 @@ type member struct {
 	delay       func()        // Passes while each message travels.
 	outage      chan struct{} // If set, a patient fetch waits for it to be closed.
 	holdUploads bool
+	logDelay    time.Duration // Passes before a new connection brings any of the log.
+	putDelay    time.Duration
 	emptyPages  int // That precede a snapshot, ten seconds apart.
 }
 
@@ -304,7 +306,7 @@ func (m *member) connect() {
 	loops.Go(func() {
 		syncer.NewSender(&gateway{member: m, order: order}, slog.New(slog.DiscardHandler)).Run(ctx, core)
 	})
-	loops.Go(func() { m.follow(ctx, core) })
+	loops.Go(func() { time.Sleep(m.logDelay); m.follow(ctx, core) })
 }
 
 // travel reports whether the connection has outlasted a message's delay.
@@ -364,6 +366,7 @@ func (g *gateway) Put(ctx context.Context, request *wire.PutBlockRequest) error 
 		<-ctx.Done()
 		return ctx.Err()
 	}
+	time.Sleep(g.putDelay)
 	g.servers.mu.Lock()
 	defer g.servers.mu.Unlock()
 	for _, block := range request.Blocks {

@@ -162,6 +162,17 @@ func TestASaveSentJustAfterItWasHashedIsKnownAsSentAfterAPowerCut(t *testing.T) 
 }
 
 func TestAStaleIndexDoesNotTakeASentSaveForLostBecauseItLacksItsHashes(t *testing.T) {
+	resumeBehindAnUnhashedSave(t, (*member).comeBack)
+}
+
+func TestASentSaveThatTheLogBringsLateDoesNotBeatTheNext(t *testing.T) {
+	resumeBehindAnUnhashedSave(t, func(a *member) {
+		a.logDelay, a.putDelay = 5*time.Second, 20*time.Second
+		a.comeBack()
+	})
+}
+
+func resumeBehindAnUnhashedSave(t *testing.T, comeBack func(*member)) {
 	inBubble(t, func(t *testing.T, s *servers) {
 		a, first, last := s.join("a"), noise(1, 400_000), noise(2, 2*megabyte)
 		a.write("doc", first)
@@ -179,7 +190,7 @@ func TestAStaleIndexDoesNotTakeASentSaveForLostBecauseItLacksItsHashes(t *testin
 		a.stop()
 		require.NoError(t, a.disk.Restore(backup))
 		a.holdUploads = false
-		a.comeBack()
+		comeBack(a)
 		require.Equal(t, brief(tree{"doc": last}), brief(requireSame(a)))
 		require.NoError(t, a.Audit())
 	})
