@@ -16,7 +16,7 @@
 |---|---|---|
 | Before | 0 | |
 | Every step that exits with an error counts | 14 | `grep absent f \| wc -l`, a loop whose last test is false, `rm absent \|\| true` |
-| A subshell's 1, and that of a command too quick to be named, take a second sign; `rm`, `mkdir` and `kill` only ask (kept) | 9 | Four scripts that themselves exit with 1 just after the save; `cat absent \|\| echo default` and its like; a program whose helper fails while the file is open |
+| A subshell's 1, and that of a command too quick to be named, take a second sign (kept) | 12 | Four scripts that themselves exit with 1 just after the save; `rm absent \|\| true` and its like; a program whose helper fails while the file is open |
 
 Of the sick jobs, three stay silent. Each is [a limit](../../docs/programs.md#limits), with its twin.
 
@@ -29,3 +29,5 @@ Of the sick jobs, three stay silent. Each is [a limit](../../docs/programs.md#li
 - Taking the failure of the process group's leader for the producer's marked `grep absent f | wc -l >f` at every prompt.
 - Waiting for the script before the verdict missed one whose `trap` cleans up first, and delayed healthy saves. It is followed afterwards instead.
 - A here-document is a pipe with no producer, so the failure just before a writer may be that of `grep -q x f || cat >>f <<END`.
+  Counting every code but 1 there marked a here-document after `git rev-parse HEAD || true`, as a model found by attacking this fix. Only a signal counts now.
+- Excusing `rm`, `mkdir` and `kill` spared three healthy jobs. That model showed that it silenced `{ date && mkdir work && dump; } >f`.

@@ -62,3 +62,19 @@ func TestAWorkingFileComesBackIfGitIsInterruptedBeforeItWritesThat(t *testing.T)
 		})
 	}
 }
+
+func TestAnInputStaysDeletedIfOnlyAListOfOutputsIsUnfinished(t *testing.T) {
+	inBubble(t, func(t *testing.T, s *servers) {
+		a := withGoodDoc(s)
+		worker := a.program()
+		list := worker.open("done", overwrite).write("doc")
+		worker.read("doc")
+		worker.open("out", overwrite).write("whole").close()
+		worker.remove("doc")
+		time.Sleep(time.Minute)
+		list.die()
+		time.Sleep(time.Minute)
+		_, err := s.join("b").tryRead("doc")
+		require.Error(t, err)
+	})
+}

@@ -22,7 +22,7 @@ func (h *history) presumesStarved() bool {
 }
 
 // wasProducer tells a failure of Presumed from that of a question, such as the "grep -q" before a here-document.
-func (s Status) wasProducer() bool { return s.Overlapped || s.LostProducer && s.Code != 1 }
+func (s Status) wasProducer() bool { return s.Overlapped || s.LostProducer && s.WasStruck() }
 
 // judgePresumed wants a second sign, since the program that failed may have had no part in the pipeline.
 func (h *history) judgePresumed(save Save) Verdict {
@@ -75,7 +75,7 @@ func (h *history) isMissedProducer(p *program) bool {
 func (p *program) mayHaveUnwound(save Save) bool { return !p.movedOn && !p.vouches(save) }
 
 func (p *program) stumbled() bool {
-	return !p.mergesErrors && !p.directs && (p.status.Stumbled() || p.status.ExcusedStep) || p.isFalse() && p.status.Code != 1
+	return !p.mergesErrors && !p.directs && (p.status.Stumbled() || p.status.ExcusedStep) || p.feeds && p.isFalse() && p.status.Code != 1
 }
 
 // isFalse reports a subshell that has failed, or whose last test was false.

@@ -26,14 +26,14 @@ func TestAFailureMarksAFileThatIsNoShorter(t *testing.T) {
 		inAScript + "0 feeds, 0 drops missed, a writes, a ends 0, p drops 1": stepFailed,
 		inAScript + "0 feeds, 0 drops missed, a writes, a ends 0, p drops 0": "",
 		"q runs bash, q forked, q feeds, a writes, q drops 1, a ends 0":      "",
-		"0 feeds, 0 orphaned, 0 drops 2, a writes, a ends 0":                 producerFailed,
-		"0 feeds, 0 orphaned, 0 drops 1, a writes, a ends 0":                 "",
+		"0 feeds, 0 orphaned, 0 drops KILL, a writes, a ends 0":              producerFailed,
+		"0 feeds, 0 orphaned, 0 drops 2, a writes, a ends 0":                 "",
 		shellsOutput + ", a drops 1":                                         stepFailed,
 		shellsOutput + ", a drops 0":                                         "",
 		shellsOutput + ", a moves on, a drops 1":                             "",
 		"a runs bash, a writes, a closes, a drops 1":                         "",
 		"a runs bash, a writes, a writes, a closes, a drops 1":               stepFailed,
-		"a writes, ab runs rm, ab ends 1, ac writes, ac ends 0, a ends 0":    "",
+		"a writes, ab runs rm, ab ends 1, ac writes, ac ends 0, a ends 0":    stepFailed,
 	} {
 		leavesWith(t, want, story)
 	}

@@ -66,7 +66,7 @@ const (
 
 	// AnswersInWords has its answer's code for not having run at all too, and then writes nothing.
 	AnswersInWords
-	// OnlyAsks is run by scripts for its exit code, or has no output and fails if there is nothing to do.
+	// OnlyAsks is run by scripts for its exit code.
 	OnlyAsks
 	// Compiles writes its list of dependencies even if it fails.
 	Compiles
@@ -128,7 +128,7 @@ var table = map[Habit]string{
 	Soaks:           "sponge",
 
 	AnswersInWords:   "go cargo make gmake ninja meson mvn gradle gradlew git",
-	OnlyAsks:         "test [ false which tty mountpoint getent pidof rm rmdir mkdir kill pkill killall",
+	OnlyAsks:         "test [ false which tty mountpoint getent pidof",
 	Compiles:         "cc1 cc1plus clang clang++ rustc",
 	StopsReading:     "head",
 	KeepsStumps:      "rsync",

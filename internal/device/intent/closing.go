@@ -41,6 +41,9 @@ func (j *Judge) Open(h *Handle) {
 		h.Use.program, h.Use.byIgnoredName = j.Program(h.Opener), j.opensByIgnoredName(h)
 		j.copiers.MovedOn(finished.ID(h.Opener))
 		h.Use.Signs = finished.SignsOf(string(j.entryOf(n).GetPlace().GetName()), h.Flags&os.O_APPEND != 0)
+		if h.Use.Signs == 0 {
+			j.lastOutputs.Add(h.Opener, h.Use.opened)
+		}
 		j.cfg.Aftermath.MovedOn(finished.ID(h.Opener), h.Use.Signs)
 		j.cfg.Aftermath.MovedOn(finished.ID(h.Use.program.Parent()), h.Use.Signs)
 		if h.Flags&os.O_TRUNC != 0 && j.savedSize(n) > 0 {

@@ -26,11 +26,12 @@ const maxProvisional = 1 << 17
 type jobs struct {
 	provisional *simplelru.LRU[uint64, *settle.Change] // By inode.
 	rewritten   *simplelru.LRU[uint64, struct{}]       // Likewise. It outlasts the wait.
+	lastOutputs *simplelru.LRU[Process, int64]         // When each last opened a file that is no log, by Tick.
 	copiers     finished.Copiers[tree.Key]
 }
 
 func newJobs() jobs {
-	return jobs{newLRU[uint64, *settle.Change](maxProvisional), newLRU[uint64, struct{}](maxProvisional), finished.NewCopiers[tree.Key]()}
+	return jobs{newLRU[uint64, *settle.Change](maxProvisional), newLRU[uint64, struct{}](maxProvisional), newLRU[Process, int64](maxBirths), finished.NewCopiers[tree.Key]()}
 }
 
 func (j *Judge) await(inode uint64, step settle.Step, job seen.Lineage) {
