@@ -1,0 +1,57 @@
+#!/usr/bin/env python3
+"""Programs that have a file open keep the revision that they opened.
+
+A copier is half way through a colleague's revision when a stale program patches 4 bytes of the file, which makes a conflict copy.
+What the copier reads must be the colleague's revision. CONTROL=1: the patcher has read that revision too.
+"""
+import verdict
+from field import *
+
+SIZE = 2 << 20
+
+
+def program(demo, cwd):
+    child = demo.start(sys.executable, "-Sc", "import os,sys\nfor l in sys.stdin: exec(l); print(flush=True)", cwd=cwd, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
+
+    def do(line):
+        print(line, file=child.stdin, flush=True)
+        given(child.stdout.readline(), f"{line} failed: {demo.output()[-300:]}")
+    return do
+
+
+def test(demo, a, b):
+    editor, copier, colleague = program(demo, a.shared), program(demo, a.shared), program(demo, b.shared)
+    editor(f"f = open('scene.dat', 'wb'); f.write(b'o' * {SIZE}); f.close()")
+    settle(demo)
+    colleague(f"open('scene.dat').read(); f = open('scene.dat', 'wb'); f.write(b'N' * {SIZE}); f.close()")
+    settle(demo)
+    if CONTROL:
+        editor("open('scene.dat').read()")
+    copier("f = open('scene.dat', 'rb', 0); data = f.read(65536)")
+    editor("f = os.open('scene.dat', os.O_WRONLY); os.pwrite(f, b'edit', 0); os.fsync(f); os.close(f)")
+    settle(demo)
+    copier("data += f.read(); f.close(); f = open('delivery.dat', 'wb'); f.write(data); f.close()")
+    settle(demo)
+    got = b.files()["delivery.dat"]
+    expect(b"o" not in got, f"one descriptor gave {got.count(b'N')} bytes of the new revision and {got.count(b'o')} of the old; "
+           f"the copy is {os.getxattr(b / 'delivery.dat', 'user.vouch.state').decode()} on dev2, which has {sorted(b.files())}")
+    return "the reader kept its revision"
+
+
+def settle(demo):
+    for device in demo.devices * 2:
+        given(device.vouch("wait", "--timeout", "30s", check=False).returncode in (0, 3), "not in sync")
+
+
+def check():
+    demo = Demo()
+    try:
+        demo.open(2)
+        return True, test(demo, *demo.devices)
+    except Wrong as error:
+        return False, str(error)
+    finally:
+        demo.close()
+
+
+verdict.run(check)
