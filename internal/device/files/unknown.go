@@ -46,7 +46,7 @@ func (c *Core) noteWelcome() {
 // awaitNames holds an application's call while the servers may soon say what a
 // folder holds, or it is being changed out of order. The core is locked, and is unlocked meanwhile.
 func (c *Core) awaitNames(f *folder) {
-	for c.ctx.Err() == nil && (c.namesUnknown(f) && c.mayLearnSoon(f) || c.isOutOfOrder(f)) {
+	for began := time.Now(); c.ctx.Err() == nil && (c.namesUnknown(f) && c.mayLearnSoon(f) || c.isOutOfOrder(f) && time.Since(began) < time.Minute); {
 		changed := c.nextChange()
 		c.unlock()
 		select {

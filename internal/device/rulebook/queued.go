@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 
+	"vouch/internal/device/entry"
 	"vouch/internal/device/ignore"
 	"vouch/internal/device/outbox"
 	"vouch/internal/device/sharing"
@@ -73,6 +74,16 @@ func Unmatched(ops []tree.Op, matches func(tree.Op) bool) iter.Seq2[tree.Op, tre
 
 const droppedReason = "unsent: its file was deleted, and an ignore rule then stopped its saves"
 
+// setAside quarantines a save, unless its file, or the name that an op gave it, still has those very bytes.
+func (b *Book) setAside(f *tree.Folder, save, at tree.Op) {
+	has := func(place *wire.Place) bool {
+		return place != nil && entry.SameContent(b.core.At(f, place).GetSaved().GetContent(), save.Op.Content)
+	}
+	if e := b.core.Get(at.Key()); !has(at.Op.Place) && (e.Entry == nil || !has(e.Place)) {
+		b.core.Quarantine(save, tree.PathOfOp(b.core, at), droppedReason)
+	}
+}
+
 // takeBack drops the ops of some new entries, unless one is out. Nothing else has a deleted file's saves under the names that do not match.
 func (b *Book) takeBack(f *tree.Folder, ids map[uint64]bool, matches func(tree.Op) bool) {
 	queue, named := slices.Collect(b.core.Queue(f, 0)), map[uint64]int{} // A directory stays while other ops name it.
@@ -98,7 +109,7 @@ func (b *Book) takeBack(f *tree.Folder, ids map[uint64]bool, matches func(tree.O
 			}
 			if !e.Exists() {
 				for save, at := range Unmatched(ops, matches) {
-					b.core.Quarantine(save, tree.PathOfOp(b.core, at), droppedReason)
+					b.setAside(f, save, at)
 				}
 			}
 			b.core.Unqueue(first.Key(), matches)

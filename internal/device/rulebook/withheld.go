@@ -184,7 +184,7 @@ func (b *Book) dropDeleted(f *tree.Folder, kept traces) {
 			named[o.Op.Place.GetDirectory()]--
 			if sum := sumOf(o.Op.Content); o.Bytes != nil && sum != 0 && !kept.here[sum] && !o.Op.VersionControl {
 				kept.here[sum] = true
-				b.core.Quarantine(o, tree.PathOfOp(b.core, o), droppedReason)
+				b.setAside(f, o, o)
 			}
 		}
 		b.core.LeaveOnlyDeletion(deletion.Key())
