@@ -36,6 +36,7 @@ func (c *Core) NextUpload(ctx context.Context) (*outbox.Upload, error) {
 	for {
 		var next *outbox.Upload
 		c.locked(func() {
+			c.rules.Sift()
 			if next = c.takeUpload(); next == nil {
 				next = c.takeEarlyUpload()
 			}

@@ -111,7 +111,7 @@ func (b *Book) withhold(k tree.Key) (waits bool) {
 	return waits
 }
 
-// Sift runs before a commit is taken or tried, and after it has returned.
+// Sift runs before an upload is taken, before a commit is taken or tried, and after that has returned.
 func (b *Book) Sift() {
 	for _, f := range b.core.Folders() {
 		if len(b.unsifted) == 0 {
