@@ -117,7 +117,7 @@ func (d Directory) IsDatabase(name string) bool {
 // Once other bytes have that name, the two sets would share them.
 func (f *File) IsTiedToName() bool {
 	start, readable := f.start()
-	mayBeSQLite := isSQLite(start) || !readable && f.Size%minPageSize == 0 // Its header may have yet to be fetched.
+	mayBeSQLite := isSQLite(start) || !readable && MayBeOne(uint64(f.Size)) // Its header may have yet to be fetched.
 	return f.Writable && mayBeSQLite || usesLog(start)
 }
 

@@ -158,22 +158,32 @@ func (j *Finder) IsOpen(e tree.File) bool {
 	return e.Draft == nil && j.core.UseOf(e.Key).Writable && Ask(j, e.Folder, e.Place, database.Directory.LiveJournal).Hot()
 }
 
-// Held lists the files of which IsHeld is true.
-func (j *Finder) Held() []tree.File { return j.list(j.IsHeld) }
-
-// Open lists those of which IsOpen is.
-func (j *Finder) Open() []tree.File { return j.list(j.IsOpen) }
-
-func (j *Finder) list(fits func(tree.File) bool) []tree.File {
+// Open lists those. It reads only headers.
+func (j *Finder) Open() []tree.File {
 	found := map[tree.Key]tree.File{}
 	for k := range j.suspects {
-		e := j.core.Get(k)
-		if !e.AwaitsJournal() {
-			e = j.OwnerAt(k.Folder, e.Place)
+		if e := j.databaseOf(k); e.Entry != nil && j.IsOpen(e) {
+			found[e.Key] = e
 		}
-		switch {
+	}
+	return slices.Collect(maps.Values(found))
+}
+
+func (j *Finder) databaseOf(suspect tree.Key) tree.File {
+	e := j.core.Get(suspect)
+	if e.AwaitsJournal() {
+		return e
+	}
+	return j.OwnerAt(suspect.Folder, e.Place)
+}
+
+// Held lists the files of which IsHeld is true.
+func (j *Finder) Held() []tree.File {
+	found := map[tree.Key]tree.File{}
+	for k := range j.suspects {
+		switch e := j.databaseOf(k); {
 		case e.Entry == nil:
-		case fits(e):
+		case j.IsHeld(e):
 			found[e.Key] = e
 		case e.Draft == nil && !j.InUse(e):
 			delete(j.suspects, k) // It is not read again until it changes.
