@@ -6,7 +6,6 @@
 import http.server
 import threading
 
-import verdict
 from field import *
 
 
@@ -28,29 +27,13 @@ def test(demo, a, b):
     server = http.server.HTTPServer(("127.0.0.1", 0), Server)
     threading.Thread(target=server.serve_forever, daemon=True).start()
     a.sh("seq 2000 > a.csv; touch -d 2020-01-01 a.csv")
-    settle(demo)
+    demo.settle(30)
     urls = [f"http://127.0.0.1:{server.server_port}/{n}.csv" for n in ("ab" if CONTROL else "abc")]
     given(run("wget", "--no-config", "--no-proxy", "--no-hsts", "-qN", "-t1", *urls, cwd=a.shared, check=False).returncode == 4, "wget did not fail")
     time.sleep(2)
-    settle(demo)
+    demo.settle(30)
     expect(len(b.files()["a.csv"]) != 904 or os.getxattr(b / "a.csv", "user.vouch.state") == b"doubted", "904 of 10,000 bytes replaced the whole file on dev2, unmarked")
     return "the cut download is held or marked"
 
 
-def settle(demo):
-    for device in demo.devices * 2:
-        given(device.vouch("wait", "--timeout", "30s", check=False).returncode in (0, 3), "not in sync")
-
-
-def check():
-    demo = Demo()
-    try:
-        demo.open(2)
-        return True, test(demo, *demo.devices)
-    except Wrong as error:
-        return False, str(error)
-    finally:
-        demo.close()
-
-
-verdict.run(check)
+main(test)

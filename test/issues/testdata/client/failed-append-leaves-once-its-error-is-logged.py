@@ -4,7 +4,6 @@
 One script appends half a row to a ledger. Another cuts `error-codes.csv` short. Each then appends its traceback to logs beside
 it, and exits 1. No colleague may get a half unmarked. CONTROL=1: the logs are outside the folder.
 """
-import verdict
 from field import *
 
 JOB = """
@@ -22,31 +21,15 @@ except Exception:
 
 def test(demo, a, b):
     a.sh("printf '1,ana,1200\\n2,ben,1300\\n' | tee ledger.csv > error-codes.csv")
-    settle(demo)
+    demo.settle(30)
     logs = demo.plain if CONTROL else a.shared
     run(sys.executable, "-Sc", JOB, "ledger.csv", "a", logs / "errors.log", cwd=a.shared, check=False)
     run(sys.executable, "-Sc", JOB, "error-codes.csv", "w", logs / "errors.log", logs / "run.log", cwd=a.shared, check=False)
     time.sleep(2)
-    settle(demo)
+    demo.settle(30)
     halves = {n: text for n, text in b.files().items() if text.endswith(b"carol,12") and os.getxattr(b / n, "user.vouch.state") != b"doubted"}
     expect(not halves, f"dev2 has, unmarked: {halves}")
     return f"no half left unmarked; {a.status()['held']} are held"
 
 
-def settle(demo):
-    for device in demo.devices * 2:
-        given(device.vouch("wait", "--timeout", "30s", check=False).returncode in (0, 3), "not in sync")
-
-
-def check():
-    demo = Demo()
-    try:
-        demo.open(2)
-        return True, test(demo, *demo.devices)
-    except Wrong as error:
-        return False, str(error)
-    finally:
-        demo.close()
-
-
-verdict.run(check)
+main(test)

@@ -4,7 +4,6 @@
 In each of three repositories a generator is killed half way through a file, which is held. The user then takes up a branch that changed its
 first line: by `checkout -m`, by a commit and `rebase`, or by `diff` and `apply`. CONTROL=1: by `stash` and `stash pop`.
 """
-import verdict
 from field import *
 
 GIT = "git -c user.name=x -c user.email=x@localhost"
@@ -17,31 +16,15 @@ def test(demo, a, b):
     for i, (name, way) in enumerate(WAYS.items(), 1):
         a.sh(f"mkdir {name}; cd {name}; seq {i}000 {i}200 > f; git init -qb main --template=; git add .; {GIT} commit -qm one;"
              f"git checkout -qb other; sed -i '1s/.*/head/' f; {GIT} commit -qam two; git checkout -q main")
-        settle(demo)
+        demo.settle(30)
         a.sh(f"sh -c 'seq {i}000 {i}100; exit 143' > {name}/f || true")
-        settle(demo)
+        demo.settle(30)
         given(os.getxattr(a / name / "f", "user.vouch.state") == b"held", "the file is not held")
         a.sh(f"cd {name}; " + (f"{GIT} stash -q; git checkout -q other; {GIT} stash pop -q" if CONTROL else way))
-        settle(demo)
+        demo.settle(30)
     halves = [n for n in WAYS if b.files(n)["f"].endswith(b"100\n") and os.getxattr(b / n / "f", "user.vouch.state") != b"doubted"]
     expect(not halves, f"the half replaced the whole file on dev2, unmarked, after {halves}")
     return "no half left unmarked"
 
 
-def settle(demo):
-    for device in demo.devices * 2:
-        given(device.vouch("wait", "--timeout", "30s", check=False).returncode in (0, 3), "not in sync")
-
-
-def check():
-    demo = Demo()
-    try:
-        demo.open(2)
-        return True, test(demo, *demo.devices)
-    except Wrong as error:
-        return False, str(error)
-    finally:
-        demo.close()
-
-
-verdict.run(check)
+main(test)

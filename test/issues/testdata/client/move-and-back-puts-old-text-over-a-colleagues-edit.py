@@ -4,7 +4,6 @@
 Offline, a file is moved to another folder by mistake and moved back. A colleague edits it meanwhile.
 The name must then have the edit, or somebody must be told. CONTROL=1: it is moved to a directory of the same folder.
 """
-import verdict
 from field import *
 
 
@@ -13,35 +12,19 @@ def test(demo, a, b):
     demo.admin("member", "add", "two", a.name, b.name)
     given(until(lambda: (a.mount / "two").is_dir()), "the folder did not appear")
     b.sh("mkdir sub; echo old > plan.txt")
-    settle(demo)
+    demo.settle(30)
     a.pause()
     there = "sub" if CONTROL else "../two"
     a.sh(f"mv plan.txt {there}; sleep 1; mv {there}/plan.txt .")
     b.sh("echo edited >> plan.txt; sync plan.txt")
     b.wait()
     a.resume()
-    settle(demo)
+    demo.settle(30)
     time.sleep(2)
-    settle(demo)
+    demo.settle(30)
     found, told = b.files(), a.says() + b.says() or b.status()["conflicts"]
     expect(found.get("plan.txt") == b"old\nedited\n" or told, f"dev2 has {found}, and neither device reports a conflict or a problem")
     return f"dev2 has {sorted(found)}"
 
 
-def settle(demo):
-    for device in demo.devices * 2:
-        given(device.vouch("wait", "--timeout", "30s", check=False).returncode in (0, 3), "not in sync")
-
-
-def check():
-    demo = Demo()
-    try:
-        demo.open(2)
-        return True, test(demo, *demo.devices)
-    except Wrong as error:
-        return False, str(error)
-    finally:
-        demo.close()
-
-
-verdict.run(check)
+main(test)

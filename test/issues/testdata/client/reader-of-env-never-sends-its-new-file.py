@@ -4,7 +4,6 @@
 A job loads `.env`, and then saves `results.csv` once a second with fsync, and `progress.txt` after each.
 The colleague must have results within 10 s, and never a marker without them. CONTROL=1: it does not load `.env`.
 """
-import verdict
 from field import *
 
 JOB = f"""
@@ -19,33 +18,17 @@ for i in range(1, 17):
 
 def test(demo, a, b):
     a.sh("echo KEY=1 > .env; echo none > progress.txt")
-    settle(demo)
+    demo.settle(30)
     job = demo.start(sys.executable, "-Sc", JOB, cwd=a.shared)
     time.sleep(8)
     code = a.vouch("wait", "--timeout", "4s", check=False).returncode
     time.sleep(3)
     seen = b.files()
     job.wait()
-    settle(demo)
+    demo.settle(30)
     kept = len(a.json("log", a / "results.csv"))
     expect("results.csv" in seen and kept == 16, f"after over 11 s dev2 had {seen}; dev1's wait exited {code}; {kept} of 16 fsynced saves are revisions")
     return "each save arrived"
 
 
-def settle(demo):
-    for device in demo.devices * 2:
-        given(device.vouch("wait", "--timeout", "30s", check=False).returncode in (0, 3), "not in sync")
-
-
-def check():
-    demo = Demo()
-    try:
-        demo.open(2)
-        return True, test(demo, *demo.devices)
-    except Wrong as error:
-        return False, str(error)
-    finally:
-        demo.close()
-
-
-verdict.run(check)
+main(test)

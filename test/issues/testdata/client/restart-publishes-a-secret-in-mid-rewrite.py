@@ -4,37 +4,20 @@
 A script filters `.env` into `new`, and renames that back a second later. In between the client is restarted with SIGHUP,
 as by an upgrade. CONTROL=1: no restart.
 """
-import verdict
 from field import *
 
 
 def test(demo, a, b):
     a.sh("printf 'SECRET=1\\nOLD=2\\n' > .env")
-    settle(demo)
+    demo.settle(30)
     job = demo.start("bash", "-ec", "grep -v OLD .env > new; sleep 1.3; mv new .env; true", cwd=a.shared)
     time.sleep(.2)
     if not CONTROL:
         a.restart(signal.SIGHUP)
     given(job.wait() == 0, "the script failed")
-    settle(demo)
+    demo.settle(30)
     expect(not (sent := history(b)), f"dev2 can read {sent}")
     return "nothing left the device"
 
 
-def settle(demo):
-    for device in demo.devices * 2:
-        given(device.vouch("wait", "--timeout", "30s", check=False).returncode in (0, 3), "not in sync")
-
-
-def check():
-    demo = Demo()
-    try:
-        demo.open(2)
-        return True, test(demo, *demo.devices)
-    except Wrong as error:
-        return False, str(error)
-    finally:
-        demo.close()
-
-
-verdict.run(check)
+main(test)

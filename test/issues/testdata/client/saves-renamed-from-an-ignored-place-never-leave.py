@@ -4,7 +4,6 @@
 Once a second a job writes `p/build/report.csv`, fsyncs it, renames it to `out/report.csv`, and saves a marker.
 The colleague must have a report within 10 s, and history must have all. CONTROL=1: `build/` is not ignored.
 """
-import verdict
 from field import *
 
 JOB = """
@@ -19,33 +18,17 @@ for i in range(1, 15):
 
 def test(demo, a, b):
     a.sh(f"mkdir p out; echo {'other' if CONTROL else 'build'}/ > p/.vouchignore; mkdir p/build; echo 0 > out/ready")
-    settle(demo)
+    demo.settle(30)
     job = demo.start(sys.executable, "-Sc", JOB, cwd=a.shared)
     time.sleep(9)
     code = a.vouch("wait", "--timeout", "3s", check=False).returncode
     time.sleep(2)
     seen = b.files("out")
     job.wait()
-    settle(demo)
+    demo.settle(30)
     kept = len({text for _, text in history(b) if text.startswith(b"report")})
     expect("report.csv" in seen and kept == 14, f"after over 11 s dev2 had {seen}; dev1's wait exited {code}; {kept} of 14 fsynced saves are revisions")
     return "each save arrived"
 
 
-def settle(demo):
-    for device in demo.devices * 2:
-        given(device.vouch("wait", "--timeout", "30s", check=False).returncode in (0, 3), "not in sync")
-
-
-def check():
-    demo = Demo()
-    try:
-        demo.open(2)
-        return True, test(demo, *demo.devices)
-    except Wrong as error:
-        return False, str(error)
-    finally:
-        demo.close()
-
-
-verdict.run(check)
+main(test)

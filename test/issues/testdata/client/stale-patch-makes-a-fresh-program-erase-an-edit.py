@@ -4,7 +4,6 @@
 One program opens a colleague's revision to read it, and one to append. A stale program patches each file, which makes a conflict copy.
 The first then reads, and saves what it read with a line more. The second appends. CONTROL=1: the patcher has read those revisions too.
 """
-import verdict
 from field import *
 
 
@@ -20,16 +19,16 @@ def program(demo, cwd):
 def test(demo, a, b):
     stale, fresh = program(demo, a.shared), program(demo, a.shared)
     stale("for n in 'read', 'list': f = open(n, 'wb'); f.write(b'o' * 2000000); f.close()")
-    settle(demo)
+    demo.settle(30)
     b.sh("sed -i s/o/N/g read; printf NNNNNNNNNN >> list")
-    settle(demo)
+    demo.settle(30)
     if CONTROL:
         stale("for n in 'read', 'list': open(n).read()")
     fresh("r, w = open('read', 'rb', 0), open('list', 'ab', 0)")
     stale("for n in 'read', 'list': f = os.open(n, os.O_WRONLY); os.pwrite(f, b'edit', 0); os.close(f)")
-    settle(demo)
+    demo.settle(30)
     fresh("data = r.read(); r.close(); f = open('read', 'wb'); f.write(data + b'+'); f.close(); w.write(b'+'); w.close()")
-    settle(demo)
+    demo.settle(30)
     found, faults = b.files(), []
     if not any(b"N" in data for name, data in found.items() if name.startswith("read")):
         faults.append(f"the colleague's edit is in no file, and 'read' is {os.getxattr(b / 'read', 'user.vouch.state').decode()}")
@@ -38,20 +37,4 @@ def test(demo, a, b):
     return "the colleague's edit stands, and no file has a gap"
 
 
-def settle(demo):
-    for device in demo.devices * 2:
-        given(device.vouch("wait", "--timeout", "30s", check=False).returncode in (0, 3), "not in sync")
-
-
-def check():
-    demo = Demo()
-    try:
-        demo.open(2)
-        return True, test(demo, *demo.devices)
-    except Wrong as error:
-        return False, str(error)
-    finally:
-        demo.close()
-
-
-verdict.run(check)
+main(test)

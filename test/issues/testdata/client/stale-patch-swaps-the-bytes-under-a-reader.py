@@ -4,7 +4,6 @@
 A copier is half way through a colleague's revision when a stale program patches 4 bytes of the file, which makes a conflict copy.
 What the copier reads must be the colleague's revision. CONTROL=1: the patcher has read that revision too.
 """
-import verdict
 from field import *
 
 SIZE = 2 << 20
@@ -22,36 +21,20 @@ def program(demo, cwd):
 def test(demo, a, b):
     editor, copier, colleague = program(demo, a.shared), program(demo, a.shared), program(demo, b.shared)
     editor(f"f = open('scene.dat', 'wb'); f.write(b'o' * {SIZE}); f.close()")
-    settle(demo)
+    demo.settle(30)
     colleague(f"open('scene.dat').read(); f = open('scene.dat', 'wb'); f.write(b'N' * {SIZE}); f.close()")
-    settle(demo)
+    demo.settle(30)
     if CONTROL:
         editor("open('scene.dat').read()")
     copier("f = open('scene.dat', 'rb', 0); data = f.read(65536)")
     editor("f = os.open('scene.dat', os.O_WRONLY); os.pwrite(f, b'edit', 0); os.fsync(f); os.close(f)")
-    settle(demo)
+    demo.settle(30)
     copier("data += f.read(); f.close(); f = open('delivery.dat', 'wb'); f.write(data); f.close()")
-    settle(demo)
+    demo.settle(30)
     got = b.files()["delivery.dat"]
     expect(b"o" not in got, f"one descriptor gave {got.count(b'N')} bytes of the new revision and {got.count(b'o')} of the old; "
            f"the copy is {os.getxattr(b / 'delivery.dat', 'user.vouch.state').decode()} on dev2, which has {sorted(b.files())}")
     return "the reader kept its revision"
 
 
-def settle(demo):
-    for device in demo.devices * 2:
-        given(device.vouch("wait", "--timeout", "30s", check=False).returncode in (0, 3), "not in sync")
-
-
-def check():
-    demo = Demo()
-    try:
-        demo.open(2)
-        return True, test(demo, *demo.devices)
-    except Wrong as error:
-        return False, str(error)
-    finally:
-        demo.close()
-
-
-verdict.run(check)
+main(test)

@@ -4,7 +4,6 @@
 In a repository with `eol=crlf`, a generator is killed near the end of one file, and fails in the middle of a second that has grown and of a
 third that is new. All are held. After `git stash -u; git stash pop` no colleague may have a half unmarked. CONTROL=1: git converts nothing.
 """
-import verdict
 from field import *
 
 GIT = "git -c user.name=x -c user.email=x@localhost"
@@ -17,33 +16,17 @@ def test(demo, a, b):
     a.sh(f"mkdir p; echo '*.csv text eol={'lf' if CONTROL else 'crlf'}' > p/.gitattributes")
     make("late", 200, 0), make("grown", 200, 0)
     a.sh(f"cd p; git init -q --template=; git add .; {GIT} commit -qm one")
-    settle(demo)
+    demo.settle(30)
     make("late", 194, 143), make("grown", 300, 1), make("new", 100, 1)
-    settle(demo)
+    demo.settle(30)
     given(a.status()["held"] == 3, "the files are not held")
     a.sh(f"cd p; {GIT} stash -qu")
-    settle(demo)
+    demo.settle(30)
     a.sh(f"cd p; {GIT} stash pop -q")
-    settle(demo)
+    demo.settle(30)
     halves = [n for n, text in b.files().items() if text.endswith(b"CUT") and os.getxattr(b / n, "user.vouch.state") != b"doubted"]
     expect(not halves, f"held halves are on dev2, unmarked: {sorted(halves)}")
     return f"no half left unmarked; {a.status()['held']} are held"
 
 
-def settle(demo):
-    for device in demo.devices * 2:
-        given(device.vouch("wait", "--timeout", "30s", check=False).returncode in (0, 3), "not in sync")
-
-
-def check():
-    demo = Demo()
-    try:
-        demo.open(2)
-        return True, test(demo, *demo.devices)
-    except Wrong as error:
-        return False, str(error)
-    finally:
-        demo.close()
-
-
-verdict.run(check)
+main(test)
