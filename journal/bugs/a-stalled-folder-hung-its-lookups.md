@@ -6,4 +6,4 @@
 
 **Fix.** That wait ends after a minute. The stall itself is still open, and past the minute a program can see the folder out of order.
 
-**Test.** That script, which stays marked. It reached no verdict in 100 s with the fix, so the fix is unproven.
+**Test.** That script, which stays marked. With the fix it reaches its verdict, in 187 s: each lookup there still takes the whole minute.

@@ -6,6 +6,7 @@ import (
 
 	"vouch/internal/device/process"
 	"vouch/internal/testbed"
+	"vouch/internal/testbed/known"
 
 	"github.com/stretchr/testify/assert"
 )
@@ -19,15 +20,16 @@ func TestAScriptThatFailsInTheMiddleOfItsOutputLeavesNoUnmarkedFile(t *testing.T
 		`( echo header; cd absent; echo footer )`,
 		`( echo header; ` + dump + ` >/dev/null || exit 1; echo footer )`,
 	}
-	if testbed.AsUser() || !process.KeepsStatus() {
-		t.Skip("a shell's own end may be missed")
-	}
 	bed, a, b := pair(t)
 	for i, form := range forms {
 		sh(t, a, fmt.Sprintf(`bash -c 'set -eo pipefail; %s >%d; echo done' || true`, form, i))
 	}
 	bed.Sync()
 	for name := range contents(t, b) {
-		assert.NotEmpty(t, markOn(b, name), name)
+		if mark := markOn(b, name); mark == "" && (testbed.AsUser() || !process.KeepsStatus()) {
+			known.Races(t, "end was missed", fmt.Errorf("%s: its shell's end was missed", name))
+		} else {
+			assert.NotEmpty(t, mark, name)
+		}
 	}
 }
