@@ -27,7 +27,26 @@ const (
 	maxInflated = 256 << 20
 	maxStreams  = 1 << 16
 	maxRatio    = 1032 // That deflate can reach.
+	// Zeros are deflate's shortest code, so a hole inflates without end. A compressor begins a new block long before so many.
+	maxZeros = 512 << 10
 )
+
+// untilHole ends where room was reserved, and never filled.
+type untilHole struct {
+	io.Reader
+	zeros int
+}
+
+func (r *untilHole) Read(p []byte) (int, error) {
+	if r.zeros >= maxZeros {
+		return 0, io.EOF
+	}
+	n, err := r.Reader.Read(p)
+	if r.zeros += n; !isZeros(p[:n]) {
+		r.zeros = 0
+	}
+	return n, err
+}
 
 func endOfGzip(f *file) End {
 	var member gzip.Reader
@@ -45,7 +64,7 @@ func endOfDeflated(f *file, at int64, open func(io.Reader) (io.Reader, error), g
 	if size > maxDeflated+f.slack {
 		return f.giveUp()
 	}
-	source, room := bufio.NewReaderSize(io.NewSectionReader(f, at, size), int(min(size, 256<<10))), &io.LimitedReader{N: limit}
+	source, room := bufio.NewReaderSize(&untilHole{Reader: io.NewSectionReader(f, at, size)}, int(min(size, 256<<10))), &io.LimitedReader{N: limit}
 	for range maxStreams + f.slack {
 		var err error
 		if room.R, err = open(source); err == nil {

@@ -1,6 +1,8 @@
 package format
 
 import (
+	"compress/gzip"
+	"fmt"
 	"strings"
 	"testing"
 
@@ -17,5 +19,41 @@ func TestALargeGzipIsPutOffAndThenToldWholeOrCut(t *testing.T) {
 		found, err := CheckThoroughly(strings.NewReader(archive), int64(size))
 		require.NoError(t, err)
 		require.Equal(t, Finding{Format: "gzip", End: want}, found)
+	}
+}
+
+// holed is a file that is zeros after its start, and that fails a check which reads far into them.
+type holed string
+
+func (h holed) ReadAt(p []byte, offset int64) (int, error) {
+	if offset > int64(len(h))+4*maxZeros {
+		return 0, errLimit
+	}
+	clear(p)
+	copy(p, h[min(offset, int64(len(h))):])
+	return len(p), nil
+}
+
+func TestAGzipInReservedRoomIsCutWhereItsHoleBegins(t *testing.T) {
+	var archive strings.Builder
+	w := gzip.NewWriter(&archive)
+	for i := range 100_000 {
+		_, _ = fmt.Fprintln(w, i)
+	}
+	require.NoError(t, w.Close())
+	for start, want := range map[string]End{archive.String()[:archive.Len()/2]: Cut, archive.String(): Open} {
+		found, err := CheckThoroughly(holed(start), 16<<30)
+		require.NoError(t, err)
+		require.Equal(t, Finding{Format: "gzip", End: want}, found)
+	}
+}
+
+func TestAGzipOfZerosHasNoHole(t *testing.T) {
+	for _, level := range []int{gzip.NoCompression, gzip.HuffmanOnly, gzip.BestSpeed} {
+		var archive strings.Builder
+		w, _ := gzip.NewWriterLevel(&archive, level)
+		_, _ = w.Write(make([]byte, 8<<20))
+		require.NoError(t, w.Close())
+		require.Equal(t, Closed, checkThoroughly(t, archive.String()).End, level)
 	}
 }
