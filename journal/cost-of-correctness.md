@@ -41,3 +41,15 @@ By `vouch-sim bench pair many mixed large`, three runs each in turn, on a quiet 
 
 A lone save and many small files take 3 to 4% longer, and processor time is the same. The first 1 GiB run was also its machine's first large write,
 and the host was short of processors in the release's third run.
+
+## Gates, stored evidence and recorded moves
+
+By `vouch-sim bench pair many large`, three runs each in turn, on a quiet machine. No fix was timed alone.
+
+| Work | `5bf5791d` | `445df264` |
+|---|---|---|
+| 16 KiB save, 2 devices, p50 / p99 ms | 9.8 / 16.0, 10.8 / 15.3, 11.0 / 14.9 | 11.5 / 15.2, 10.8 / 16.9, 11.4 / 16.6 |
+| 10,000 files of 4 KiB, s | 13.9, 12.7, 13.1 | 14.5, 13.6, 14.0 |
+| 1 GiB, first write to readable, s | 5.45, 1.75, 1.73 | 1.73, 1.67, 1.66 |
+
+By the medians a lone save takes 6% longer, many small files 7% longer, and all use 3% more processor time. The first 1 GiB run was also its machine's first large write.
