@@ -48,9 +48,7 @@ func (a *Archive) Drop(ctx context.Context, numbers []int) (freed uint64, _ erro
 	if len(kept) == 0 {
 		return 0, fmt.Errorf("that would leave no backup. If you mean it, delete %s", a.dir)
 	}
-	purged := make([][]uint64, len(kept[0].Groups))
 	if err := a.eachGroup(ctx, 0, len(kept[0].Groups), func(ctx context.Context, s store) error {
-		purged[s.group] = s.purgedSince(dropped, kept[len(kept)-1])
 		_, err := s.needed(ctx, kept, func(wire.BlockKey) bool { return false })
 		return err
 	}); err != nil {
@@ -67,11 +65,9 @@ func (a *Archive) Drop(ctx context.Context, numbers []int) (freed uint64, _ erro
 		if err := s.sweep(ctx, kept); err != nil {
 			return err
 		}
-		for _, folder := range purged[s.group] {
-			freed, err := s.erase(ctx, folder)
-			if total.Add(freed); err != nil {
-				return err
-			}
+		freed, err := s.erasePurged(ctx, kept)
+		if total.Add(freed); err != nil {
+			return err
 		}
 		for last := s.LastPack(); ; {
 			freed, found, err := s.Reclaim(ctx, deadShare, last)

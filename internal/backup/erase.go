@@ -3,30 +3,41 @@ package backup
 import (
 	"context"
 	"encoding/binary"
-	"slices"
 
 	"vouch/internal/meta/folder"
 	"vouch/internal/wire"
 )
 
-// purgedSince returns the folders with a purge that one of some earlier backups lacks. What cannot be read counts as lacking.
-func (s store) purgedSince(earlier []*Manifest, newest *Manifest) (folders []uint64) {
+// erasePurged erases what each purge has left spare, until no backup is from before it.
+// Only the end of that is noted, so an interruption can repeat the work but not skip it.
+func (s store) erasePurged(ctx context.Context, kept []*Manifest) (total int64, _ error) {
 	if s.group == wire.ControlGroup {
-		return nil
+		return 0, nil
 	}
 	lower, upper := folder.PurgeKeys()
 	having := map[string]int{}
-	for _, m := range earlier {
+	for _, m := range kept {
 		for e := range (&reader{store: s}).scan(m.Groups[s.group], lower, upper) {
 			having[string(e.Key)]++
 		}
 	}
-	for e := range (&reader{store: s}).scan(newest.Groups[s.group], lower, upper) {
-		if having[string(e.Key)] < len(earlier) {
-			folders = append(folders, binary.BigEndian.Uint64(e.Key[1:]))
+	erased := map[uint64]bool{}
+	for purge, backups := range having {
+		note, id := "erased "+purge, binary.BigEndian.Uint64([]byte(purge)[1:])
+		done, err := s.Note(note)
+		if err == nil && done == nil && !erased[id] {
+			var freed int64
+			freed, err = s.erase(ctx, id)
+			total, erased[id] = total+freed, true
+		}
+		if err == nil && backups == len(kept) {
+			err = s.SetNote(note, []byte{1})
+		}
+		if err != nil {
+			return total, err
 		}
 	}
-	return slices.Compact(folders)
+	return total, nil
 }
 
 // erase rewrites every pack that has a deleted block of a folder.

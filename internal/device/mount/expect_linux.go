@@ -2,6 +2,7 @@ package mount
 
 import (
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"vouch/internal/device/vfs"
@@ -14,22 +15,27 @@ const expectPatience = 250 * time.Millisecond
 type expectations struct {
 	loop     *loop // Nil while no notices can be sent.
 	expected map[vfs.Node]int
-	overdue  int // Warnings that are still waiting for a lock. No update waits for another meanwhile.
+	overdue  map[vfs.Node]int // Warnings that are still waiting for its lock. No update waits for another about it meanwhile.
 }
 
 // Expect implements vfs.Kernel.
 func (v *invalidator) Expect(changes []vfs.Cached) (done func()) {
 	v.mu.Lock()
 	l := v.loop
-	if l == nil || len(changes) == 0 || v.overdue > 0 {
+	if len(v.overdue) > 0 {
+		changes = slices.DeleteFunc(slices.Clone(changes), func(c vfs.Cached) bool { return v.overdue[c.Node] > 0 })
+	}
+	if l == nil || len(changes) == 0 {
 		v.mu.Unlock()
 		return func() {}
 	}
 	v.countExpected(changes, 1)
 	sent, patience := make(chan struct{}), time.NewTimer(expectPatience)
+	var latest atomic.Uint64
 	v.dropping.Go(func() {
 		defer close(sent)
 		warn(changes, func(n notice) {
+			latest.Store(uint64(n.node))
 			l.send(n.encode())
 			patience.Reset(expectPatience)
 		})
@@ -38,10 +44,11 @@ func (v *invalidator) Expect(changes []vfs.Cached) (done func()) {
 	select {
 	case <-sent:
 	case <-patience.C:
-		v.countOverdue(1)
+		locked := vfs.Node(latest.Load())
+		v.countOverdue(locked, 1)
 		go func() {
 			<-sent
-			v.countOverdue(-1)
+			v.countOverdue(locked, -1)
 		}()
 	}
 	return func() {
@@ -76,10 +83,12 @@ func (v *invalidator) countExpected(changes []vfs.Cached, by int) {
 	}
 }
 
-func (v *invalidator) countOverdue(by int) {
+func (v *invalidator) countOverdue(node vfs.Node, by int) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	v.overdue += by
+	if v.overdue[node] += by; v.overdue[node] == 0 {
+		delete(v.overdue, node)
+	}
 }
 
 func (v *invalidator) sendThrough(l *loop) {

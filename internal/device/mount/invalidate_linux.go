@@ -22,7 +22,7 @@ type invalidator struct {
 	queue   []notice
 	queued  map[notice]struct{}
 	sending map[notice]struct{} // Taken from the queue, and perhaps not yet heard.
-	waiting map[notice]int      // Sent, but waiting for pages that are being read.
+	waiting map[notice]int      // Sent, but waiting for pages that are being read, or for a locked directory.
 	moves   []vfs.Node          // Directories that have a new path.
 	drained []func()
 	heardAt *atomic.Uint64 // Gets the time at which the kernel has heard the queue.
@@ -47,7 +47,7 @@ func newInvalidator() *invalidator {
 		queued:       map[notice]struct{}{},
 		waiting:      map[notice]int{},
 		heardAt:      new(atomic.Uint64),
-		expectations: expectations{expected: map[vfs.Node]int{}},
+		expectations: expectations{expected: map[vfs.Node]int{}, overdue: map[vfs.Node]int{}},
 		wake:         make(chan struct{}, 1),
 		stopping:     make(chan struct{}),
 		stopped:      make(chan struct{}),
@@ -136,6 +136,7 @@ func (v *invalidator) sendNotices(l *loop, paths *walker) {
 	defer v.dropping.Wait()
 	v.sendThrough(l)
 	defer v.sendThrough(nil)
+	locked := lockedDirectories{}
 	for {
 		select {
 		case <-v.stopping:
@@ -148,18 +149,19 @@ func (v *invalidator) sendNotices(l *loop, paths *walker) {
 		v.queue, v.queued, v.drained, v.heardAt = nil, map[notice]struct{}{}, nil, new(atomic.Uint64)
 		v.mu.Unlock()
 		// A name's notice waits out a listing in progress, which would otherwise be cached after its directory's.
-		var nodes []notice
+		var names, nodes []notice
 		for _, n := range queue {
 			switch {
 			case n.long:
 				v.sendAside(l, n)
 			case n.name != "":
-				l.send(n.encode())
+				names = append(names, n)
 			default:
 				nodes = append(nodes, n)
 			}
 		}
-		heardAt.Store(process.StartedIn(l.adapter.names.deaf))
+		v.sendNames(l.send, names, locked)
+		locked.after(func() { heardAt.Store(process.StartedIn(l.adapter.names.deaf)) })
 		for _, n := range nodes {
 			v.sendPastReads(l, n)
 		}
@@ -170,7 +172,7 @@ func (v *invalidator) sendNotices(l *loop, paths *walker) {
 		v.sending = nil
 		v.mu.Unlock()
 		for _, then := range drained {
-			then()
+			locked.after(then)
 		}
 	}
 }
