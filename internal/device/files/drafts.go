@@ -54,9 +54,9 @@ func (c *Core) change(ctx context.Context, p Process, n *node, h *handle, change
 		if err = c.keepSaves(h, change); err != nil {
 			w = n.work
 		} else {
-			mixes := c.beginStalePatch(ctx, h, p, change)
-			if w, err = c.workFor(n, p, h, change); mixes && w != nil {
-				w.Mixes = true
+			patch := c.beginStalePatch(ctx, h, p, change)
+			if w, err = c.workFor(n, p, h, change); patch != nil && w != nil {
+				w.Mix(patch)
 			}
 		}
 		c.unlock()

@@ -110,6 +110,10 @@ func TestAStalePatchSwapsNoBytesBeneathAnotherProgram(t *testing.T) {
 			other.close()
 			got := contents(requireSame(a, b))
 			require.Contains(t, got, unread)
+			if flags == os.O_RDONLY {
+				require.ElementsMatch(t, []string{unread, "Pld"}, got)
+				return
+			}
 			for _, text := range got {
 				require.Contains(t, text, unread[1:])
 			}

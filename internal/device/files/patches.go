@@ -3,11 +3,13 @@ package files
 import (
 	"context"
 
+	"vouch/internal/device/content"
 	"vouch/internal/device/intent"
 )
 
 // A patch means something only on the bytes that its program knows. So a stale program's draft begins as
-// a copy of those, from the servers. Failing that, or if others may write on the colleague's, it begins as those, and its conflict copy is marked.
+// a copy of those, from the servers. If others have the colleague's open, its writes are repeated on that copy at its end.
+// Failing both, its conflict copy is marked.
 
 // NoteRead is as in package vfs.
 func (c *Core) NoteRead(p Process, number Handle, end int64) {
@@ -16,29 +18,58 @@ func (c *Core) NoteRead(p Process, number Handle, end int64) {
 	}
 }
 
-// beginStalePatch runs before an edit. It may unlock the core, and reports whether the edit will mix two revisions.
-func (c *Core) beginStalePatch(ctx context.Context, h *handle, p Process, change edit) (mixes bool) {
+// beginStalePatch runs before an edit. It may unlock the core, and returns nil unless the edit will mix two revisions.
+func (c *Core) beginStalePatch(ctx context.Context, h *handle, p Process, change edit) *intent.Patch {
 	n, e := h.node, c.entryOf(h.node)
 	if n.work != nil {
-		return false
+		return nil
 	}
-	known, isStale := c.intent.StalePatch(p, &h.Handle, change.evidence())
-	if !isStale || intent.IsShownToOthers(p, &h.Handle) {
-		return isStale
+	patch := c.intent.StalePatch(p, &h.Handle, change.evidence())
+	if patch == nil || intent.IsShownToOthers(p, &h.Handle) {
+		return patch
 	}
 	size, name := int64(e.Saved.Content.GetSize()), c.nameOf(e)
 	c.unlock()
-	draft := intent.DraftOf(ctx, c.cfg.Remote.History, c.store, name, known)
+	draft := patch.Base(ctx, c.cfg.Remote.History, c.store, name)
 	c.mu.Lock()
 	if draft == nil {
-		return true
+		return patch
 	} else if n.work != nil || c.entryOf(n) == nil || intent.IsShownToOthers(p, &h.Handle) {
 		draft.Discard()
-		return true
+		return patch
 	}
 	c.endCopy(c.entryOf(n))
 	c.beginWork(n, draft, c.attributesOf(n))
 	n.work.baseSize, n.work.Parent = size, noRevision
 	c.cfg.Kernel.InvalidateNode(n.id)
-	return false
+	return nil
+}
+
+// finishPatch is finishSave for a draft that may mix two revisions. It may unlock the core. Those who have the inode open keep what it showed.
+func (c *Core) finishPatch(n *node, shown *content.Version) {
+	var meant *content.Version
+	w, isAlone := n.work, func() bool { return len(n.names) == 1 && !n.openForWriting() }
+	if w.IsRepeatable() && isAlone() {
+		name := c.nameOf(c.entryOf(n))
+		c.unlock()
+		meant = w.Patch.Repeat(c.ctx, c.cfg.Remote.History, c.store, name)
+		if c.mu.Lock(); meant != nil && !isAlone() {
+			c.rounds.Track(meant) // No entry has it, so it goes.
+			meant.Close()
+			meant = nil
+		}
+	}
+	if w.Ending = false; meant == nil {
+		c.finishSave(n, shown)
+		return
+	}
+	w.Mixes, w.Op = false, c.newOpID() // A crash may yet bring the draft back, with its own.
+	c.finishSave(n, meant)
+	e := c.entryOf(n)
+	n.version = shown
+	meant.Close()
+	stored := c.rounds.Track(shown)
+	c.invalidate(e, e.Place)
+	c.retireNode(e)
+	n.orphan.saved, stored.Attributes = stored, w.Attributes
 }

@@ -47,9 +47,10 @@ func (c *Core) concludeAlone(n *node, accepted bool) error {
 	c.unlock()
 	version, err := w.draft.Seal()
 	c.mu.Lock()
-	if w.Ending = false; err == nil {
-		c.finishSave(n, version)
+	if err == nil {
+		c.finishPatch(n, version)
 	} else {
+		w.Ending = false
 		c.setAside(n, verdict.Lost, "it was damaged on this disk before it could be sent")
 	}
 	return err

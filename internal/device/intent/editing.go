@@ -51,6 +51,7 @@ func (j *Judge) Edit(p Process, h *Handle, change Edit, journals func(held.Edit)
 		w.Parent, changed = parentFor(private, w.Parent), true
 	}
 	w.noteRepeated(change)
+	w.Patch.noteLater(p, h, change)
 	h.noteWriter(p)
 	return changed
 }

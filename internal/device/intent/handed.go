@@ -34,10 +34,12 @@ func (h *Handle) NoteReader(p Process, end int64) {
 
 func (h *Handle) canShowLastSave() bool { return h.Access() != os.O_WRONLY && h.Flags&os.O_TRUNC == 0 }
 
+func (h *Handle) mayHaveShown() bool { return h.canShowLastSave() && (!h.isWatched || h.readTo > 0) }
+
 // IsShownToOthers reports an open file that a process did not open, and whose bytes must stay beneath it.
 // The one that it writes through does not count if that is known to have shown nothing.
 func IsShownToOthers(p Process, through *Handle) bool {
 	return anyOf(through.Inode.Handles(), func(h *Handle) bool {
-		return h.Opener != p && (h != through || h.canShowLastSave() && (!h.isWatched || h.readTo > 0))
+		return h.Opener != p && (h != through || h.mayHaveShown())
 	})
 }

@@ -86,6 +86,7 @@ type Draft struct {
 	Mapped  bool             // Any writable handle may have written.
 	Plain   bool             // It had a write that was not of mapped pages.
 	Mixes   bool             // It is a stale patch on other bytes than its program knows.
+	Patch   *Patch           // Set with Mixes, unless that is through a mapping.
 	Failure string           // Why this device cannot have a finished save in it.
 	Ended   finished.Verdict // On the handles that have been released.
 	Marks   finished.Marks

@@ -83,15 +83,20 @@ func (j *Judge) judgeWriter(p Process, h *Handle, harm seen.Harm) bool {
 	return changed || w.Unread != wasUnread
 }
 
-// StalePatch runs before an inode's first edit. If that is a stale program's patch, it returns what the program knows.
-func (j *Judge) StalePatch(p Process, h *Handle, change Edit) (_ seen.Record, isOne bool) {
+// StalePatch runs before an inode's first edit. If that is a stale program's patch, it returns that, and otherwise nil.
+func (j *Judge) StalePatch(p Process, h *Handle, change Edit) *Patch {
 	e := j.entryOf(h.Inode)
 	if p == 0 || entry.VersionOf(e.GetSaved()).Theirs == 0 || new(seen.Overwriting).Add(change.asSeen(), int64(e.Saved.Content.GetSize())) != seen.Patch {
-		return seen.Record{}, false
+		return nil
 	}
 	program, _ := j.writerOf(p, h)
 	t := j.TargetOf(e)
-	return program.Known(t), program.Stale(t, seen.Patch)
+	if !program.Stale(t, seen.Patch) {
+		return nil
+	}
+	patch := &Patch{known: program.Known(t), by: p, within: int64(e.Saved.Content.GetSize())}
+	patch.add(change)
+	return patch
 }
 
 // ParentForLink judges a save for a name that only shares its inode with the one that was judged as it was written.
