@@ -78,6 +78,7 @@ func TestACommitThatIsOutIsWithdrawnOnceItsFileStays(t *testing.T) {
 					}
 					if settle(a, b); fate != "arrived" {
 						requireNoLeak(a, b)
+						require.Empty(t, a.quarantined(), "the file still has those bytes")
 					} else if way == "a move" {
 						require.NotContains(t, b.tree(), "pay.csv")
 					}

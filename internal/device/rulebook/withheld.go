@@ -62,8 +62,10 @@ func (b *Book) siftSoon(f *tree.Folder) {
 	})
 }
 
+// takeTraces leaves those of files, which matter for as long as a withheld save may yet be dropped.
 func (b *Book) takeTraces(f *tree.Folder) traces {
-	defer tree.DeleteAll(b.index, b.tables.Late.In(f, lateTrace))
+	defer tree.DeleteAll(b.index, b.tables.Late.In(f, lateTrace, traceOfID))
+	defer tree.DeleteAll(b.index, b.tables.Late.In(f, lateTrace, traceOfSum))
 	all := func(kind uint64) map[uint64]bool {
 		values := map[uint64]bool{}
 		for _, value := range tree.LastParts(b.index, b.tables.Late.In(f, lateTrace, kind)) {
@@ -117,7 +119,9 @@ func (b *Book) Sift() {
 		if len(b.unsifted) == 0 {
 			return
 		} else if b.unsifted[f] {
-			b.sift(f)
+			if b.sift(f); !b.unsifted[f] {
+				tree.DeleteAll(b.index, b.tables.Late.In(f, lateTrace))
+			}
 		}
 	}
 }
