@@ -708,9 +708,10 @@ type Proof struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Folder        uint64                 `protobuf:"varint,1,opt,name=folder,proto3" json:"folder,omitempty"`
 	Standing      Proof_Standing         `protobuf:"varint,2,opt,name=standing,proto3,enum=vouch.Proof_Standing" json:"standing,omitempty"`
-	Lacking       []uint64               `protobuf:"fixed64,3,rep,packed,name=lacking,proto3" json:"lacking,omitempty"`                 // The files of those revisions that it does not retain, and that no order dropped or purged.
-	Retained      []*Revision            `protobuf:"bytes,4,rep,name=retained,proto3" json:"retained,omitempty"`                        // The file and content of those that it does. A gateway looks for their blocks, and takes them out.
-	RereadNext    uint64                 `protobuf:"varint,5,opt,name=reread_next,json=rereadNext,proto3" json:"reread_next,omitempty"` // The next claim's reread_from, or zero after the last block.
+	Lacking       []uint64               `protobuf:"fixed64,3,rep,packed,name=lacking,proto3" json:"lacking,omitempty"`                     // The files of those revisions that it does not retain, and that no order dropped or purged.
+	Retained      []*Revision            `protobuf:"bytes,4,rep,name=retained,proto3" json:"retained,omitempty"`                            // The file and content of those that it does. A gateway looks for their blocks, and takes them out.
+	RereadNext    uint64                 `protobuf:"varint,5,opt,name=reread_next,json=rereadNext,proto3" json:"reread_next,omitempty"`     // The next claim's reread_from, or zero after the last block.
+	ReadThrough   uint64                 `protobuf:"fixed64,6,opt,name=read_through,json=readThrough,proto3" json:"read_through,omitempty"` // Only on the device: the blocks of its files up to this id have been read.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -776,6 +777,13 @@ func (x *Proof) GetRetained() []*Revision {
 func (x *Proof) GetRereadNext() uint64 {
 	if x != nil {
 		return x.RereadNext
+	}
+	return 0
+}
+
+func (x *Proof) GetReadThrough() uint64 {
+	if x != nil {
+		return x.ReadThrough
 	}
 	return 0
 }
@@ -1218,14 +1226,15 @@ const file_folder_proto_rawDesc = "" +
 	"\bposition\x18\x02 \x01(\v2\r.vouch.CursorR\bposition\x12-\n" +
 	"\trevisions\x18\x03 \x03(\v2\x0f.vouch.RevisionR\trevisions\x12\x1f\n" +
 	"\vreread_from\x18\x04 \x01(\x04R\n" +
-	"rereadFrom\"\xeb\x01\n" +
+	"rereadFrom\"\x8e\x02\n" +
 	"\x05Proof\x12\x16\n" +
 	"\x06folder\x18\x01 \x01(\x04R\x06folder\x121\n" +
 	"\bstanding\x18\x02 \x01(\x0e2\x15.vouch.Proof.StandingR\bstanding\x12\x18\n" +
 	"\alacking\x18\x03 \x03(\x06R\alacking\x12+\n" +
 	"\bretained\x18\x04 \x03(\v2\x0f.vouch.RevisionR\bretained\x12\x1f\n" +
 	"\vreread_next\x18\x05 \x01(\x04R\n" +
-	"rereadNext\"/\n" +
+	"rereadNext\x12!\n" +
+	"\fread_through\x18\x06 \x01(\x06R\vreadThrough\"/\n" +
 	"\bStanding\x12\r\n" +
 	"\tFORGOTTEN\x10\x00\x12\n" +
 	"\n" +

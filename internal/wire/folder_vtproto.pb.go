@@ -301,6 +301,7 @@ func (m *Proof) CloneVT() *Proof {
 	r.Folder = m.Folder
 	r.Standing = m.Standing
 	r.RereadNext = m.RereadNext
+	r.ReadThrough = m.ReadThrough
 	if rhs := m.Lacking; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -928,6 +929,9 @@ func (this *Proof) EqualVT(that *Proof) bool {
 		}
 	}
 	if this.RereadNext != that.RereadNext {
+		return false
+	}
+	if this.ReadThrough != that.ReadThrough {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1840,6 +1844,12 @@ func (m *Proof) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ReadThrough != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.ReadThrough))
+		i--
+		dAtA[i] = 0x31
+	}
 	if m.RereadNext != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RereadNext))
 		i--
@@ -2527,6 +2537,9 @@ func (m *Proof) SizeVT() (n int) {
 	}
 	if m.RereadNext != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.RereadNext))
+	}
+	if m.ReadThrough != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4589,6 +4602,16 @@ func (m *Proof) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 6:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReadThrough", wireType)
+			}
+			m.ReadThrough = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ReadThrough = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7473,6 +7496,16 @@ func (m *Proof) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 6:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReadThrough", wireType)
+			}
+			m.ReadThrough = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ReadThrough = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

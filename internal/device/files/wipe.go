@@ -39,6 +39,10 @@ func (v forWipe) Follows(f *tree.Folder, restored uint64) bool {
 
 func (v forWipe) Claimed(e tree.File) *wire.Revision { return v.c.restores.Claimed(e) }
 
+func (v forWipe) HasBytes(e tree.File) bool {
+	return e.Kind == wire.Kind_FILE && (e.LastWhole() != nil || v.c.store.BytesOnDisk(e.Saved.Body) > 0)
+}
+
 func (v forWipe) ForgetWork(f *tree.Folder) { v.c.restores.ForgetWork(f) }
 
 func (v forWipe) ListAnew(f *tree.Folder) {

@@ -27,6 +27,8 @@ type Core interface {
 	Follows(f *tree.Folder, restored uint64) bool
 	// Claimed returns what the servers must account for before an entry is dropped, if anything.
 	Claimed(tree.File) *wire.Revision
+	// HasBytes reports an entry with some of its content on this disk.
+	HasBytes(tree.File) bool
 	// ListAnew has a folder's next connection begin with a snapshot, which is judged by the position that it had.
 	ListAnew(*tree.Folder)
 	// ForgetWork keeps a later restore from having deletions sent again, without the saves that went with them.
@@ -89,7 +91,7 @@ func Run(core Core, servers Servers, order *wire.Wipe) *wire.WipeReport {
 				failure = unproven
 			default:
 				follows := core.Follows(f, order.Restored)
-				w.lacking, w.hasExpired = proof.Lacking, follows && proof.Standing == wire.Proof_FORGOTTEN
+				w.proof, w.hasExpired = proof, follows && proof.Standing == wire.Proof_FORGOTTEN
 				if core.ListAnew(f); follows && proof.Standing == wire.Proof_SHARED {
 					core.ForgetWork(f)
 				}
@@ -120,7 +122,7 @@ type wiper struct {
 	Core
 	report     *wire.WipeReport
 	hasExpired bool
-	lacking    []uint64        // As in the proof, sorted.
+	proof      *wire.Proof
 	needed     map[uint64]bool // Directories in which something stays, or was.
 }
 
@@ -151,11 +153,13 @@ func (w wiper) folder(f *tree.Folder) {
 
 func (w wiper) entry(e tree.File) {
 	// After a long absence, what the servers lack has probably expired. As in a snapshot, only its author keeps it.
-	_, lacks := slices.BinarySearch(w.lacking, e.ID)
+	_, lacks := slices.BinarySearch(w.proof.Lacking, e.ID)
 	fate := facts{e.Entry, w.IsQueued(e.Key), w.SendsBytes(e.Key), w.NeedsJournal(e), lacks && (!w.hasExpired || w.HasChanged(e.Key))}.fate()
 	switch {
 	case fate != keep && e.Exists() && w.IsOpen(e.Key): // Its program may yet write, and that would go nowhere.
 		w.report.Failure = cmp.Or(w.report.Failure, inUse)
+	case fate != keep && awaitsReading(w, w.proof, e):
+		w.report.Failure = cmp.Or(w.report.Failure, unproven)
 	case fate == drop && !w.needed[e.ID]:
 		w.Drop(e.Key)
 		return
