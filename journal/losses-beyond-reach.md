@@ -12,6 +12,7 @@ A model went through the losses that the journal admits, by reading. None of the
 | An unsent save dies with its disk, or with a state that is deleted or put back | That was its only copy. If the whole disk goes back, [nothing even tells](limits-of-going-back.md#a-devices-whole-disk-goes-back) |
 | `sync` and `sync -f` do not make a save durable | The kernel does not pass them to the mount, so a script with the call and one without look the same |
 | An offline move or edit of a file on demand, after its history is dropped | The absent blocks were only on the servers, where an order destroyed them. The changed ones stay in quarantine |
+| A farm's node that saved while cut off, or just before its power went, raises no alarm | [The servers hear the same from an idle one](bugs/a-node-left-unsent-saves-in-silence.md) |
 | A purge destroys unsent edits of its file | They hold the bytes that it was ordered to destroy |
 | A replica that forked under the fourth release or earlier | That release recorded nothing which says that one fork was given up |
 | A recovery from settings that are all older than a change of servers or keys | None of its inputs has the change |
@@ -22,6 +23,5 @@ A model went through the losses that the journal admits, by reading. None of the
 | Loss | Lead | Marked test |
 |---|---|---|
 | One flipped bit in an unsent save costs that save | A page's CRC-32C locates one bit, and the block's hash would confirm the repair | `TestOneFlippedBitInAnOnlyCopyIsMended` |
-| A farm node with unsent saves is forgotten after its token's absence | It could report them as it does held files. What it saved offline cannot be known | None |
 | A restore brings back history that was dropped after the backup, and that fills the quota | The repeat keeps what was current at the backup, since a lost copy may have been the reason for deleting it. The order would have to record that there was none | `issues/resending-after-a-restore/restore-brings-back-dropped-history` |
 | Unsynced changes of names, just as a disk fails, are undone without a word | The notes in `/var/tmp` could name them | `issues/undone-changes/failed-disk-undoes-changes-without-a-word` |

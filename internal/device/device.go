@@ -90,6 +90,7 @@ type Device struct {
 	syncer      *syncer.Syncer
 	locks       *locks.Keeper
 	holds       *holds.Teller
+	restarts    bool // Another client is about to take over.
 	downloads   *downloads.Log
 	wiping      wiping
 	mount       *mount.Mount // Nil if unmounted.
@@ -119,6 +120,7 @@ func Run(ctx context.Context, cfg Config) error {
 	case <-cfg.Restart:
 		d.log.Info("stopping, and leaving the mount to the next client")
 		d.mount.StayUp()
+		d.restarts = true
 	case <-unmounted:
 		d.log.Info("unmounted from outside, so stopping")
 	}
@@ -279,7 +281,7 @@ func (d *Device) startServing(listener net.Listener) {
 	workers.Go(func() { d.downloads.Run(ctx) })
 	workers.Go(func() { d.renewCertificate(ctx) })
 	workers.Go(func() { d.credentials.KeepSaved(ctx, d.state) })
-	d.closers = append(d.closers, func() error { cancel(); workers.Wait(); d.tellHeld(context.Background()); return nil })
+	d.closers = append(d.closers, func() error { cancel(); workers.Wait(); d.takeLeave(); return nil })
 }
 
 // Close unmounts, disconnects, and makes everything durable.

@@ -8,6 +8,7 @@ import (
 	"strings"
 	"time"
 
+	"vouch/internal/access"
 	"vouch/internal/device/local"
 	"vouch/internal/device/quarantine"
 	"vouch/internal/device/report"
@@ -48,6 +49,15 @@ func (d *Device) tellHeld(ctx context.Context) {
 		d.holds.Tell(ctx)
 		d.downloads.Tell(ctx)
 	}
+}
+
+// takeLeave has a farm's node count its unsent changes as held. Nobody comes back to such a machine unless an alarm says so.
+func (d *Device) takeLeave() {
+	if access.IsNode(d.Name()) && !d.restarts {
+		status := d.core.Status()
+		d.holds.Leave(status.Pending + status.Braked)
+	}
+	d.tellHeld(context.Background())
 }
 
 func (d *Device) waitOrStop(ctx context.Context, s *local.Stream) error {

@@ -299,6 +299,7 @@ type FarmToken struct {
 	Revoked       bool   `protobuf:"varint,9,opt,name=revoked,proto3" json:"revoked,omitempty"`
 	Nodes         uint32 `protobuf:"varint,10,opt,name=nodes,proto3" json:"nodes,omitempty"`
 	NodesRevoked  bool   `protobuf:"varint,11,opt,name=nodes_revoked,json=nodesRevoked,proto3" json:"nodes_revoked,omitempty"`
+	Outgoing      bool   `protobuf:"varint,13,opt,name=outgoing,proto3" json:"outgoing,omitempty"` // The authority that signed it has been replaced.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -413,6 +414,13 @@ func (x *FarmToken) GetNodes() uint32 {
 func (x *FarmToken) GetNodesRevoked() bool {
 	if x != nil {
 		return x.NodesRevoked
+	}
+	return false
+}
+
+func (x *FarmToken) GetOutgoing() bool {
+	if x != nil {
+		return x.Outgoing
 	}
 	return false
 }
@@ -912,7 +920,7 @@ const file_people_proto_rawDesc = "" +
 	" \x01(\x03R\aaddedNs\"\x1b\n" +
 	"\x04Kind\x12\b\n" +
 	"\x04USER\x10\x00\x12\t\n" +
-	"\x05GROUP\x10\x01\"\xd3\x02\n" +
+	"\x05GROUP\x10\x01\"\xef\x02\n" +
 	"\tFarmToken\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
 	"\n" +
@@ -927,7 +935,8 @@ const file_people_proto_rawDesc = "" +
 	"\arevoked\x18\t \x01(\bR\arevoked\x12\x14\n" +
 	"\x05nodes\x18\n" +
 	" \x01(\rR\x05nodes\x12#\n" +
-	"\rnodes_revoked\x18\v \x01(\bR\fnodesRevoked\"V\n" +
+	"\rnodes_revoked\x18\v \x01(\bR\fnodesRevoked\x12\x1a\n" +
+	"\boutgoing\x18\r \x01(\bR\boutgoing\"V\n" +
 	"\rFarmTokenList\x12(\n" +
 	"\x06tokens\x18\x01 \x03(\v2\x10.vouch.FarmTokenR\x06tokens\x12\x1b\n" +
 	"\tnext_page\x18\x02 \x01(\fR\bnextPage\"G\n" +

@@ -67,6 +67,7 @@ func (m *FarmToken) CloneVT() *FarmToken {
 	r.Revoked = m.Revoked
 	r.Nodes = m.Nodes
 	r.NodesRevoked = m.NodesRevoked
+	r.Outgoing = m.Outgoing
 	if rhs := m.PublicKey; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -372,6 +373,9 @@ func (this *FarmToken) EqualVT(that *FarmToken) bool {
 		return false
 	}
 	if this.Maker != that.Maker {
+		return false
+	}
+	if this.Outgoing != that.Outgoing {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -797,6 +801,16 @@ func (m *FarmToken) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Outgoing {
+		i--
+		if m.Outgoing {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x68
 	}
 	if m.Maker != 0 {
 		i -= 8
@@ -1442,6 +1456,9 @@ func (m *FarmToken) SizeVT() (n int) {
 	}
 	if m.Maker != 0 {
 		n += 9
+	}
+	if m.Outgoing {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2212,6 +2229,26 @@ func (m *FarmToken) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Maker = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Outgoing", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Outgoing = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3985,6 +4022,26 @@ func (m *FarmToken) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Maker = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Outgoing", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Outgoing = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

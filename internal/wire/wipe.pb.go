@@ -31,7 +31,7 @@ type Wipe struct {
 	OrderedNs     int64                  `protobuf:"varint,3,opt,name=ordered_ns,json=orderedNs,proto3" json:"ordered_ns,omitempty"` // Zero if there is no such order.
 	Report        *WipeReport            `protobuf:"bytes,4,opt,name=report,proto3" json:"report,omitempty"`                         // The device's latest, if any.
 	ReportedNs    int64                  `protobuf:"varint,5,opt,name=reported_ns,json=reportedNs,proto3" json:"reported_ns,omitempty"`
-	Restored      uint64                 `protobuf:"varint,6,opt,name=restored,proto3" json:"restored,omitempty"` // As in Grant. Only in a reply.
+	Restored      uint64                 `protobuf:"varint,6,opt,name=restored,proto3" json:"restored,omitempty"` // As in Grant. A stored order has it only if it was given by name since that restore.
 	Claim         *Claim                 `protobuf:"bytes,7,opt,name=claim,proto3" json:"claim,omitempty"`        // Only in a request.
 	Proofs        []*Proof               `protobuf:"bytes,8,rep,name=proofs,proto3" json:"proofs,omitempty"`      // A reply has that of the claim, if there is an order. The device keeps one for each folder.
 	unknownFields protoimpl.UnknownFields

@@ -55,6 +55,7 @@ type Teller struct {
 	rested  time.Time
 	asked   bool                      // For the orders from before the client started.
 	tried   map[uint64]*wire.HeldFile // By version.
+	left    int                       // Unsent changes that stay behind as the client stops.
 }
 
 // New returns a Teller that has told nothing.
@@ -71,6 +72,9 @@ func (t *Teller) Run(ctx context.Context) {
 
 // Tell brings the servers up to date, if they can be reached.
 func (t *Teller) Tell(ctx context.Context) { t.tell(ctx, false) }
+
+// Leave adds unsent changes to what is told from now on, for a machine that may never return. Run has ended.
+func (t *Teller) Leave(unsent int) { t.left = unsent }
 
 // tell returns how long a list took to make, if that was long.
 func (t *Teller) tell(ctx context.Context, paced bool) (listing time.Duration) {
@@ -138,6 +142,10 @@ func (t *Teller) list(ctx context.Context) *wire.HeldFiles {
 			sending := &wire.HeldFile{Path: try.Path, Reason: try.Reason, Size: try.Size, Version: version}
 			list.Count, list.Files, tried[version] = list.Count+1, slices.Insert(list.Files, 0, sending), try
 		}
+	}
+	if t.left > 0 {
+		left := &wire.HeldFile{Path: []byte("."), Reason: fmt.Sprintf("its client stopped with unsent changes, %d in all. Start it again to send them", t.left)}
+		list.Count, list.Files = list.Count+1, slices.Insert(list.Files, 0, left)
 	}
 	for t.tried = tried; len(list.Files) > wire.MaxHeldFiles || list.SizeVT() > wire.MaxHeldBytes; {
 		list.Files = list.Files[:len(list.Files)-1]

@@ -109,6 +109,20 @@ func (e *edit) revokeTokens(unwanted func(*wire.FarmToken) bool) {
 	}
 }
 
+// tokensFollow notes at a rotation which tokens the old authority signed, and ends them at its retirement.
+func (m *machine) tokensFollow(trust *wire.Trust, actor string) {
+	e := m.newEdit()
+	if trust.Overlap {
+		for _, name := range namesUnder(m.tx, kv.Table(farmTokenTag)) {
+			token := loadToken(m.tx, name)
+			token.Outgoing = true
+			e.saveToken(token)
+		}
+	} else if e.revokeTokens((*wire.FarmToken).GetOutgoing); len(e.actions) > 0 {
+		e.finishAs(actor)
+	}
+}
+
 // presentedToken returns nil unless a name and a key are a farm token's.
 func presentedToken(r kv.Reader, name string, key []byte) *wire.FarmToken {
 	if token := loadToken(r, name); token != nil && bytes.Equal(token.PublicKey, key) {

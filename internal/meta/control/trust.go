@@ -42,6 +42,7 @@ func (m *machine) changeTrust(change *wire.TrustChange) error {
 		e.clusterMap.Trust = &wire.Trust{}
 	}
 	e.trust = e.clusterMap.Trust
+	overlapped := e.trust.Overlap
 	if err := e.stage(change); err != nil || len(e.actions) == 0 {
 		return err
 	}
@@ -63,6 +64,9 @@ func (m *machine) changeTrust(change *wire.TrustChange) error {
 		if m.command.Format >= formats.Leavers && len(key) > 0 {
 			m.log(&wire.Decision{RemovedAdmin: key})
 		}
+	}
+	if m.command.Format >= formats.RetiredTokens && e.trust.Overlap != overlapped {
+		m.tokensFollow(e.trust, e.actor())
 	}
 	if len(e.inviters) > 0 {
 		m.endTokensOf(e.actor(), func(maker string, _ int64) bool { return maker == "" || slices.Contains(e.inviters, maker) })

@@ -37,14 +37,21 @@ func WipeOf(r kv.Reader, asker *wire.Wipe) (_ *wire.Wipe, err error) {
 // noKey stands for that of a name which has none listed.
 var noKey = []byte{0}
 
-// orderFor returns a device's order, or nil. A cluster that has gone back may have lost a name's latest key,
-// so there the order for a name that is still revoked holds for whoever has that name.
+// orderFor returns a device's order, or nil. A cluster that has gone back may have lost a name's latest key, so an order that is
+// given there by name holds for each key of that name which the cluster has not listed since. An earlier order knew its key.
 func orderFor(r kv.Reader, asker *wire.Wipe) *wire.Wipe {
-	order, device := kv.Load[wire.Wipe](r, wipeKey(asker)), loadDevice(r, asker.Device)
-	if order != nil || !device.GetRevoked() || loadState(r).Restored == 0 {
+	order, restored := kv.Load[wire.Wipe](r, wipeKey(asker)), loadState(r).Restored
+	ended := lastDecision(r, &wire.Restriction{Device: asker.Device, Kind: wire.Restriction_REVOCATION, Key: asker.Key})
+	if order != nil || restored == 0 || ended.GetRestored() == restored || bytes.Equal(asker.Key, lastKey(loadDevice(r, asker.Device))) {
 		return order
 	}
-	return kv.Load[wire.Wipe](r, wipeKey(&wire.Wipe{Device: asker.Device, Key: lastKey(device)}))
+	kv.Scan(r, wipesKey(asker.Device), wipesKey(asker.Device).End(), func(key, value []byte) bool {
+		if given := kv.Decode[wire.Wipe](key, value); given.Restored == restored {
+			order = given
+		}
+		return order == nil
+	})
+	return order
 }
 
 func lastKey(device *wire.Device) []byte {
@@ -60,7 +67,9 @@ func (m *machine) orderWipes(all []*wire.Wipe) error {
 	for _, given := range all {
 		device, order := loadDevice(m.tx, given.Device), &wire.Wipe{Device: given.Device, Key: given.Key, OrderedNs: cmp.Or(given.OrderedNs, m.command.TimeNs)}
 		if len(order.Key) == 0 {
-			order.Key = device.GetPublicKey()
+			if order.Key = device.GetPublicKey(); m.command.Format >= formats.LostKeys {
+				order.Restored = m.state.Restored
+			}
 		}
 		if last := lastKey(device); len(order.Key) == 0 && m.command.Format >= formats.LostKeys && device != nil && (m.state.Restored != 0 || !bytes.Equal(last, noKey)) {
 			order.Key = last
@@ -73,7 +82,7 @@ func (m *machine) orderWipes(all []*wire.Wipe) error {
 	}
 	var actions []string
 	for _, order := range orders {
-		if kv.Load[wire.Wipe](m.tx, wipeKey(order)) == nil {
+		if old := kv.Load[wire.Wipe](m.tx, wipeKey(order)); old == nil || renews(order, old) {
 			kv.Save(m.tx, wipeKey(order), order)
 			m.log(&wire.Decision{Wipe: order})
 			actions = append(actions, "order device "+order.Device+" wiped")
@@ -83,6 +92,11 @@ func (m *machine) orderWipes(all []*wire.Wipe) error {
 		m.record(m.command.Actor, actions, nil)
 	}
 	return nil
+}
+
+// renews reports an order by name that is given again after another restore, while its device's key is still unknown.
+func renews(order, old *wire.Wipe) bool {
+	return order.Restored != 0 && order.Restored != old.Restored && AwaitsReport(old) && (old.Restored != 0 || bytes.Equal(old.Key, noKey))
 }
 
 // recordWipe audits only a device's first success, so that a thief's cannot fill the log.

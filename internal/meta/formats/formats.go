@@ -84,5 +84,6 @@ const (
 	Leavers        = 5 // A token ends with its maker, and no ended token or key returns when the group goes back.
 	NewestBackup   = 5 // Decisions count as kept only beside it.
 	LostKeys       = 5 // A wipe is ordered even for a name whose key a restore has lost.
+	RetiredTokens  = 5 // A farm token is revoked when its authority is retired.
 	PublicSubjects = 5 // Accounts outlast a new client id.
 )

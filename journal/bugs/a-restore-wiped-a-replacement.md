@@ -1,0 +1,8 @@
+# A restore wiped a stolen laptop's replacement
+
+- **Found by:** a tester (a model), on the real programs.
+- **How it showed:** a laptop was revoked and wiped after the backup, and its replacement took the name. After the restore the replacement was wiped, and `device wipes` said that the stolen one was.
+- **Cause:** [an earlier fix](wipe-never-comes-after-a-restore.md) let every order hold for any key of its name in a cluster that had gone back, also an order that the restore had only repeated.
+- **Fix:** only an order that is given by name since the latest restore does. Any other goes by its key.
+- **Its twin,** from the same tester: an order by name ended when the name was added again, so the thief was never wiped. It now holds for every key of the name that the cluster has not listed since the restore.
+- **Tests:** `restore-wipes-a-stolen-laptops-replacement` and `replacement-ends-a-wipe-ordered-after-a-restore`, in `issues/other-routes`.
