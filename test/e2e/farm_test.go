@@ -29,7 +29,9 @@ func TestANodeThatStopsWithUnsentSavesRaisesAnAlarm(t *testing.T) {
 	}
 	run(func() {
 		bed.RunAdmin("folder", "quota", "shared", "1MiB").OK()
-		testbed.WithoutForks(func() { require.NoError(t, os.WriteFile(mount+"/shared/frame", []byte(strings.Repeat("pixel", 1<<19)), 0o644)) })
+		testbed.WithoutForks(func() {
+			require.NoError(t, os.WriteFile(mount+"/shared/frame", []byte(strings.Repeat("pixel", 1<<19)), 0o644))
+		})
 		testbed.Run(t, "wait", "--state", state).Fails(1, "on no server")
 	})
 	bed.RunAdmin("cluster", "status").Fails(1, "holds 1 file")
