@@ -144,11 +144,14 @@ bring back a deleted file or directory as it was just before the deletion.`,
 			_, err := ask(cmd, at.state, device.CallRestore, device.RevisionRequest{Path: at.path, Revision: *revision})
 			return err
 		}
-		if exists(at.mounted(at.path)) && at.linkAbove(at.path) == "" {
-			return cliutil.Usagef("%s is not deleted: name a --revision from `vouch log`, or use `vouch rewind`", at.path)
-		}
 		plan, err := ask(cmd, at.state, device.CallPlanRewind, device.RewindRequest{Path: at.path})
-		if err != nil {
+		// A directory that everyone else has lost stays here if it holds an ignored file.
+		bringsBack := slices.ContainsFunc(plan.Steps, func(s *wire.RewindStep) bool {
+			return string(s.Path) == at.path && len(s.Ops) > 0 && s.Ops[0].Kind == wire.Kind_DIRECTORY
+		})
+		if !bringsBack && exists(at.mounted(at.path)) && at.linkAbove(at.path) == "" {
+			return cliutil.Usagef("%s is not deleted: name a --revision from `vouch log`, or use `vouch rewind`", at.path)
+		} else if err != nil {
 			return err
 		}
 		if len(plan.Steps) == 0 {

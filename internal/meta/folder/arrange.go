@@ -1,6 +1,7 @@
 package folder
 
 import (
+	"bytes"
 	"cmp"
 	"fmt"
 	"slices"
@@ -43,9 +44,11 @@ func doomed(c *change) bool { return c.Want == nil && !c.now.Deleted }
 func (t target) arrange(top []byte) {
 	if len(top) != 0 {
 		now, then := newPaths(t.head), newPaths(t.final)
-		for _, c := range t.where(func(c *change) bool {
-			return !within(now.of(c.now), top) && (c.Want == nil || !within(then.of(c.Want), top))
-		}) {
+		isTop := func(file uint64) bool {
+			return bytes.Equal(now.of(t.head(file)), top) || bytes.Equal(then.of(t.final(file)), top)
+		}
+		isBelow, wasBelow := below(t.head, isTop), below(t.final, isTop)
+		for _, c := range t.where(func(c *change) bool { return !isBelow(c.now.File) && (c.Want == nil || !wasBelow(c.now.File)) }) {
 			delete(t.changes, c.now.File)
 		}
 	}
@@ -54,6 +57,18 @@ func (t target) arrange(top []byte) {
 	n := naming{target: t, holders: map[placeName]uint64{}, standIns: map[uint64]uint64{}}
 	for _, c := range t.where(wanted) {
 		n.name(c.now.File)
+	}
+}
+
+// below returns a test for being at or below a top, by ids, since a directory may have another path in each tree.
+func below(tree func(file uint64) *wire.Revision, isTop func(file uint64) bool) (is func(file uint64) bool) {
+	known := map[uint64]bool{wire.RootDirectory: false}
+	return func(file uint64) bool {
+		if _, met := known[file]; !met {
+			known[file] = false // A partly rewound tree may hold a cycle.
+			known[file] = is(tree(file).Place.Directory) || isTop(file)
+		}
+		return known[file]
 	}
 }
 
