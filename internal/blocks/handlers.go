@@ -225,6 +225,11 @@ func (s *Server) status(_ context.Context, current *session, request *wire.Block
 		reply.InReserve, reply.StoppedFolders = s.reserve.State(diskOf(current.store))
 		reply.LostBlocks += uint64(len(current.missing.list(sureAfter)))
 		reply.Problem = s.problem(current)
+		for _, server := range s.peers.Layout().Servers {
+			if current.repairer.Gone(server.Name) {
+				reply.GivenUp = append(reply.GivenUp, server.Name)
+			}
+		}
 	} else if !s.meta.InTouch() {
 		reply.Full = true // It takes no copies for now, and has lost none.
 	} else if trouble := current.store.Trouble(); trouble != nil {

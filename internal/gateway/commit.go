@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"vouch/internal/gateway/journey"
 	"vouch/internal/gateway/series"
 	"vouch/internal/rpc"
 	"vouch/internal/wire"
@@ -39,6 +40,7 @@ func (s *Server) commit(ctx context.Context, c *session, request *wire.CommitReq
 // commitInTurn proposes ops once every block that they name is on two servers.
 func (s *Server) commitInTurn(ctx context.Context, c *session, turn *series.Member, request *wire.CommitRequest, reply *wire.CommitReply) error {
 	began, d, folder := time.Now(), c.device, request.Folder
+	left := c.since.Add(c.journeys.Left(time.Duration(request.ConnectedNs), began.Sub(c.since)))
 	if slices.ContainsFunc(request.Ops, (*wire.Op).Altered) {
 		return rpc.Errorf(rpc.Corrupt, "an op does not match its checksum")
 	}
@@ -100,7 +102,7 @@ func (s *Server) commitInTurn(ctx context.Context, c *session, turn *series.Memb
 		if len(missing) == 0 {
 			answer, err = turn.Propose(ctx, &wire.ShardCommit{
 				Folder: folder, Device: d.peer.Name, Ops: request.Ops, Epoch: epoch, Unstamped: wire.JoinHashes(e.inherited),
-				SentNs: request.SentNs, Ticket: request.Ticket,
+				SentNs: journey.Now(request.SentNs, time.Since(left)), Ticket: request.Ticket,
 			}, func(ctx context.Context, commit *wire.ShardCommit) (*wire.ShardCommitReply, error) {
 				proposed := time.Now()
 				defer func() {

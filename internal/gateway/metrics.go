@@ -129,6 +129,7 @@ func histogramOf(metric prometheus.Histogram) (h *wire.Histogram, total uint64) 
 func (s *Server) stats(_ context.Context, _ *rpc.Conn, request *wire.GatewayStatsRequest) (*wire.GatewayStats, error) {
 	stats := &wire.GatewayStats{Deliveries: uint64(read(s.metrics.deliveries).GetCounter().GetValue())}
 	_, stats.StaleShards = s.freshness()
+	stats.Unreached = s.blocks.LongUnreached()
 	stats.OverQuotaFolders = s.overQuota()
 	stats.CommitLatency, stats.Commits = histogramOf(s.metrics.commitLatency)
 	stats.Timed = s.stopwatch.order(request.TimeOneIn)

@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"vouch/internal/gateway/journey"
 	"vouch/internal/gateway/tracker"
 	"vouch/internal/identity"
 	"vouch/internal/rpc"
@@ -24,6 +25,7 @@ type session struct {
 	conn      *rpc.Conn
 	device    *device
 	since     time.Time
+	journeys  journey.Timer
 	fetches   *semaphore.Weighted
 	pages     *semaphore.Weighted // Of logs and snapshots, from before each is read until it is queued.
 	trail     trail

@@ -3,9 +3,11 @@ package health
 import (
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/dustin/go-humanize"
 
+	"vouch/internal/blocks/placement"
 	"vouch/internal/wire"
 )
 
@@ -47,6 +49,9 @@ func (r *Report) judgeServers(f Facts) {
 	r.Servers = make([]Server, len(f.Answers))
 	for i, a := range f.Answers {
 		detail, ok := a.describe()
+		if cut := f.working(a.Gateway.GetUnreached()); ok && len(cut) > 0 && !f.canSaveWithout(a.Gateway.Unreached) {
+			detail, ok = fmt.Sprintf("it can store nothing, since it does not reach %s", strings.Join(cut, ", ")), false
+		}
 		s := Server{Name: a.Server.Name, Role: a.Server.Role, Zone: a.Server.Zone, Address: a.Server.Address, State: "ok", Detail: detail, Block: a.Block}
 		switch {
 		case a.Refused:
@@ -62,6 +67,21 @@ func (r *Report) judgeServers(f Facts) {
 		r.Servers[i] = s
 	}
 	r.Counts[FailingServers] = failing
+}
+
+// working returns those of some block servers that have answered, and are well. Whoever misses one is cut off from it.
+func (f Facts) working(names []string) (working []string) {
+	for _, a := range f.Answers {
+		if a.Block != nil && a.Block.Problem == "" && slices.Contains(names, a.Server.Name) {
+			working = append(working, a.Server.Name)
+		}
+	}
+	return working
+}
+
+func (f Facts) canSaveWithout(names []string) bool {
+	layout := placement.New(f.Map)
+	return layout.Safe(slices.DeleteFunc(slices.Clone(layout.Servers), func(s *wire.Server) bool { return slices.Contains(names, s.Name) }))
 }
 
 func (a Answer) describe() (detail string, ok bool) {
@@ -150,7 +170,12 @@ func (r *Report) judgeBlocks(f Facts) {
 		r.Counts[BlockServersLacking] = Exactly(uint64(copies - active))
 		r.add(BlockServersLacking, "", "block servers that take new content: %d. A save needs two, and a block's copies need %d: add more", active, copies)
 	}
-	lost := sum(f, "block", func(a Answer) Figure { return Figure{a.Block.GetLostBlocks(), a.Block != nil} })
+	lost := sum(f, "block", func(a Answer) Figure {
+		if a.Block.GetLostBlocks() > 0 && len(f.working(a.Block.GivenUp)) > 0 { // Those may have them.
+			return Figure{}
+		}
+		return Figure{a.Block.GetLostBlocks(), a.Block != nil}
+	})
 	missing := sum(f, "block", func(a Answer) Figure { return Figure{a.Block.GetMissingCopies(), a.Block != nil} })
 	if r.Counts[LostBlocks] = lost; lost.N > 0 {
 		r.add(LostBlocks, "", "blocks with no good copy on any server that answers: %v", lost)

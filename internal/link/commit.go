@@ -28,6 +28,7 @@ func (c *Client) SendCommit(ctx context.Context, request *wire.CommitRequest) (*
 			defer time.AfterFunc(slowCommit, n.checkPace).Stop()
 			if c.cfg.Clock != nil {
 				request.SentNs = c.cfg.Clock().UnixNano()
+				request.ConnectedNs = int64(max(time.Since(n.since), time.Since(n.since.Round(0)))) // The steady clock stands still in a suspend.
 			}
 			return c.harm.commit(ctx, n, request)
 		})

@@ -28,6 +28,7 @@ type connection struct {
 	*rpc.Conn
 	client      *Client
 	address     string
+	since       time.Time
 	extra       atomic.Bool
 	doubted     chan reason
 	replaceable chan struct{} // Holds a token if it may be the main one, and needless.
@@ -236,7 +237,7 @@ func (c *Client) open(ctx context.Context, address string, extra bool) (*connect
 	if err != nil {
 		return nil, err
 	}
-	n := &connection{Conn: conn, client: c, address: address, doubted: make(chan reason, 1), replaceable: make(chan struct{}, 1)}
+	n := &connection{Conn: conn, client: c, address: address, since: time.Now(), doubted: make(chan reason, 1), replaceable: make(chan struct{}, 1)}
 	n.extra.Store(extra)
 	n.narrow.Store(c.narrowness.on.Load())
 	conn.Session.Store(n)

@@ -998,6 +998,7 @@ type BlockStatusReply struct {
 	InReserve         bool     `protobuf:"varint,13,opt,name=in_reserve,json=inReserve,proto3" json:"in_reserve,omitempty"`
 	StoppedFolders    []uint64 `protobuf:"varint,14,rep,packed,name=stopped_folders,json=stoppedFolders,proto3" json:"stopped_folders,omitempty"`     // Those that have had their share of the reserve.
 	Problem           string   `protobuf:"bytes,15,opt,name=problem,proto3" json:"problem,omitempty"`                                                 // Why its disk takes no writes.
+	GivenUp           []string `protobuf:"bytes,19,rep,name=given_up,json=givenUp,proto3" json:"given_up,omitempty"`                                  // The servers whose copies lost_blocks leaves out.
 	KnowsZones        bool     `protobuf:"varint,16,opt,name=knows_zones,json=knowsZones,proto3" json:"knows_zones,omitempty"`                        // It gives these shares too:
 	OneZoneBlocks     uint64   `protobuf:"varint,17,opt,name=one_zone_blocks,json=oneZoneBlocks,proto3" json:"one_zone_blocks,omitempty"`             // Blocks with several copies, all in one zone of three or more.
 	CopiesWithoutRoom uint64   `protobuf:"varint,18,opt,name=copies_without_room,json=copiesWithoutRoom,proto3" json:"copies_without_room,omitempty"` // Those of missing_copies that would fit only in a reserve.
@@ -1138,6 +1139,13 @@ func (x *BlockStatusReply) GetProblem() string {
 		return x.Problem
 	}
 	return ""
+}
+
+func (x *BlockStatusReply) GetGivenUp() []string {
+	if x != nil {
+		return x.GivenUp
+	}
+	return nil
 }
 
 func (x *BlockStatusReply) GetKnowsZones() bool {
@@ -1359,7 +1367,7 @@ const file_blocks_proto_rawDesc = "" +
 	"\x12BlockStatusRequest\x12\x12\n" +
 	"\x04peer\x18\x01 \x01(\tR\x04peer\x12\x1b\n" +
 	"\tpeer_boot\x18\x02 \x01(\x06R\bpeerBoot\x12$\n" +
-	"\x04seen\x18\x03 \x01(\v2\x10.vouch.StoreMarkR\x04seen\"\xdc\x04\n" +
+	"\x04seen\x18\x03 \x01(\v2\x10.vouch.StoreMarkR\x04seen\"\xf7\x04\n" +
 	"\x10BlockStatusReply\x12$\n" +
 	"\x04mark\x18\x01 \x01(\v2\x10.vouch.StoreMarkR\x04mark\x12\x16\n" +
 	"\x06intact\x18\x02 \x01(\bR\x06intact\x12\x1f\n" +
@@ -1382,7 +1390,8 @@ const file_blocks_proto_rawDesc = "" +
 	"\n" +
 	"in_reserve\x18\r \x01(\bR\tinReserve\x12'\n" +
 	"\x0fstopped_folders\x18\x0e \x03(\x04R\x0estoppedFolders\x12\x18\n" +
-	"\aproblem\x18\x0f \x01(\tR\aproblem\x12\x1f\n" +
+	"\aproblem\x18\x0f \x01(\tR\aproblem\x12\x19\n" +
+	"\bgiven_up\x18\x13 \x03(\tR\agivenUp\x12\x1f\n" +
 	"\vknows_zones\x18\x10 \x01(\bR\n" +
 	"knowsZones\x12&\n" +
 	"\x0fone_zone_blocks\x18\x11 \x01(\x04R\roneZoneBlocks\x12.\n" +

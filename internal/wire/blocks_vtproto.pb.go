@@ -364,6 +364,11 @@ func (m *BlockStatusReply) CloneVT() *BlockStatusReply {
 		copy(tmpContainer, rhs)
 		r.StoppedFolders = tmpContainer
 	}
+	if rhs := m.GivenUp; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.GivenUp = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -871,6 +876,15 @@ func (this *BlockStatusReply) EqualVT(that *BlockStatusReply) bool {
 	}
 	if this.CopiesWithoutRoom != that.CopiesWithoutRoom {
 		return false
+	}
+	if len(this.GivenUp) != len(that.GivenUp) {
+		return false
+	}
+	for i, vx := range this.GivenUp {
+		vy := that.GivenUp[i]
+		if vx != vy {
+			return false
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1773,6 +1787,17 @@ func (m *BlockStatusReply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.GivenUp) > 0 {
+		for iNdEx := len(m.GivenUp) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.GivenUp[iNdEx])
+			copy(dAtA[i:], m.GivenUp[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.GivenUp[iNdEx])))
+			i--
+			dAtA[i] = 0x1
+			i--
+			dAtA[i] = 0x9a
+		}
+	}
 	if m.CopiesWithoutRoom != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CopiesWithoutRoom))
 		i--
@@ -2401,6 +2426,12 @@ func (m *BlockStatusReply) SizeVT() (n int) {
 	}
 	if m.CopiesWithoutRoom != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.CopiesWithoutRoom))
+	}
+	if len(m.GivenUp) > 0 {
+		for _, s := range m.GivenUp {
+			l = len(s)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4757,6 +4788,38 @@ func (m *BlockStatusReply) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 19:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field GivenUp", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.GivenUp = append(m.GivenUp, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7365,6 +7428,42 @@ func (m *BlockStatusReply) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 19:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field GivenUp", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			var stringValue string
+			if intStringLen > 0 {
+				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
+			}
+			m.GivenUp = append(m.GivenUp, stringValue)
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

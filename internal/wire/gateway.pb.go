@@ -652,9 +652,10 @@ type CommitRequest struct {
 	Blocks []*Block               `protobuf:"bytes,3,rep,name=blocks,proto3" json:"blocks,omitempty"` // Small content and patches ride along.
 	// Hashes that the device believes a retained revision already names. A wrong
 	// guess costs a round trip inside the cluster, never safety.
-	Inherited []byte  `protobuf:"bytes,4,opt,name=inherited,proto3" json:"inherited,omitempty"`
-	SentNs    int64   `protobuf:"fixed64,5,opt,name=sent_ns,json=sentNs,proto3" json:"sent_ns,omitempty"` // By the clock that dated the ops.
-	Restored  *uint64 `protobuf:"varint,15,opt,name=restored,proto3,oneof" json:"restored,omitempty"`     // The last restore, as in Grant, that the ops allow for. If it is set and wrong, the commit is refused.
+	Inherited   []byte  `protobuf:"bytes,4,opt,name=inherited,proto3" json:"inherited,omitempty"`
+	SentNs      int64   `protobuf:"fixed64,5,opt,name=sent_ns,json=sentNs,proto3" json:"sent_ns,omitempty"`                 // By the clock that dated the ops.
+	ConnectedNs int64   `protobuf:"varint,210,opt,name=connected_ns,json=connectedNs,proto3" json:"connected_ns,omitempty"` // The connection's age then, by the device.
+	Restored    *uint64 `protobuf:"varint,15,opt,name=restored,proto3,oneof" json:"restored,omitempty"`                     // The last restore, as in Grant, that the ops allow for. If it is set and wrong, the commit is refused.
 	// Commits that are out together share a random series, and are numbered from zero. Each is applied only after
 	// all before it. One with a number above zero goes only where the first went, to a gateway that has said `ordered`.
 	Series uint64 `protobuf:"fixed64,6,opt,name=series,proto3" json:"series,omitempty"`
@@ -731,6 +732,13 @@ func (x *CommitRequest) GetInherited() []byte {
 func (x *CommitRequest) GetSentNs() int64 {
 	if x != nil {
 		return x.SentNs
+	}
+	return 0
+}
+
+func (x *CommitRequest) GetConnectedNs() int64 {
+	if x != nil {
+		return x.ConnectedNs
 	}
 	return 0
 }
@@ -1755,6 +1763,7 @@ type GatewayStats struct {
 	// From a commit's arrival here until its acknowledgment.
 	CommitLatency    *Histogram   `protobuf:"bytes,10,opt,name=commit_latency,json=commitLatency,proto3" json:"commit_latency,omitempty"`
 	StaleShards      []uint32     `protobuf:"varint,11,rep,packed,name=stale_shards,json=staleShards,proto3" json:"stale_shards,omitempty"`
+	Unreached        []string     `protobuf:"bytes,210,rep,name=unreached,proto3" json:"unreached,omitempty"`                                                // The block servers that do not answer it.
 	Timed            []*TimedSave `protobuf:"bytes,12,rep,name=timed,proto3" json:"timed,omitempty"`                                                         // Those that ended in the last few seconds.
 	LagKnownDevices  uint32       `protobuf:"varint,13,opt,name=lag_known_devices,json=lagKnownDevices,proto3" json:"lag_known_devices,omitempty"`           // The rest run a build that cannot say whether it is behind, or the gateway does.
 	HeldKnownDevices uint32       `protobuf:"varint,160,opt,name=held_known_devices,json=heldKnownDevices,proto3" json:"held_known_devices,omitempty"`       // Likewise, for the files that they hold.
@@ -1852,6 +1861,13 @@ func (x *GatewayStats) GetCommitLatency() *Histogram {
 func (x *GatewayStats) GetStaleShards() []uint32 {
 	if x != nil {
 		return x.StaleShards
+	}
+	return nil
+}
+
+func (x *GatewayStats) GetUnreached() []string {
+	if x != nil {
+		return x.Unreached
 	}
 	return nil
 }
@@ -2394,13 +2410,14 @@ const file_gateway_proto_rawDesc = "" +
 	"\x05after\x18\x05 \x01(\v2\r.vouch.CursorR\x05after\x12\x12\n" +
 	"\x04more\x18\x06 \x01(\bR\x04more\x12%\n" +
 	"\x05locks\x18< \x01(\v2\x0f.vouch.LockNewsR\x05locks\x12\x13\n" +
-	"\x04busy\x18\xaa\x01 \x01(\bR\x04busy\"\xed\x03\n" +
+	"\x04busy\x18\xaa\x01 \x01(\bR\x04busy\"\x91\x04\n" +
 	"\rCommitRequest\x12\x16\n" +
 	"\x06folder\x18\x01 \x01(\x04R\x06folder\x12\x1b\n" +
 	"\x03ops\x18\x02 \x03(\v2\t.vouch.OpR\x03ops\x12$\n" +
 	"\x06blocks\x18\x03 \x03(\v2\f.vouch.BlockR\x06blocks\x12\x1c\n" +
 	"\tinherited\x18\x04 \x01(\fR\tinherited\x12\x17\n" +
-	"\asent_ns\x18\x05 \x01(\x10R\x06sentNs\x12\x1f\n" +
+	"\asent_ns\x18\x05 \x01(\x10R\x06sentNs\x12\"\n" +
+	"\fconnected_ns\x18\xd2\x01 \x01(\x03R\vconnectedNs\x12\x1f\n" +
 	"\brestored\x18\x0f \x01(\x04H\x00R\brestored\x88\x01\x01\x12\x16\n" +
 	"\x06series\x18\x06 \x01(\x06R\x06series\x12\x16\n" +
 	"\x06number\x18\a \x01(\rR\x06number\x12\x1a\n" +
@@ -2488,7 +2505,7 @@ const file_gateway_proto_rawDesc = "" +
 	"\x13GatewayStatsRequest\x12\x14\n" +
 	"\x05limit\x18\x01 \x01(\rR\x05limit\x12\x18\n" +
 	"\adevices\x18\x02 \x03(\tR\adevices\x12\x1e\n" +
-	"\vtime_one_in\x18\x03 \x01(\rR\ttimeOneIn\"\xbf\x04\n" +
+	"\vtime_one_in\x18\x03 \x01(\rR\ttimeOneIn\"\xde\x04\n" +
 	"\fGatewayStats\x12+\n" +
 	"\x11connected_devices\x18\x01 \x01(\rR\x10connectedDevices\x12%\n" +
 	"\x0ebehind_devices\x18\x02 \x01(\rR\rbehindDevices\x12.\n" +
@@ -2501,7 +2518,8 @@ const file_gateway_proto_rawDesc = "" +
 	"deliveries\x127\n" +
 	"\x0ecommit_latency\x18\n" +
 	" \x01(\v2\x10.vouch.HistogramR\rcommitLatency\x12!\n" +
-	"\fstale_shards\x18\v \x03(\rR\vstaleShards\x12&\n" +
+	"\fstale_shards\x18\v \x03(\rR\vstaleShards\x12\x1d\n" +
+	"\tunreached\x18\xd2\x01 \x03(\tR\tunreached\x12&\n" +
 	"\x05timed\x18\f \x03(\v2\x10.vouch.TimedSaveR\x05timed\x12*\n" +
 	"\x11lag_known_devices\x18\r \x01(\rR\x0flagKnownDevices\x12-\n" +
 	"\x12held_known_devices\x18\xa0\x01 \x01(\rR\x10heldKnownDevices\x12,\n" +

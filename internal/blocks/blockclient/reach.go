@@ -58,17 +58,20 @@ func (c *Client) doubt(p *peer) {
 
 // Unreached names the servers that have not answered since they were last slow
 // or failed, and those of them that have had ample time to.
-func (c *Client) Unreached() (doubted, lost []string) {
+func (c *Client) Unreached() (doubted, lost []string) { return c.silentFor(-1), c.silentFor(lostAfter) }
+
+// LongUnreached names those that no busy moment explains.
+func (c *Client) LongUnreached() []string { return c.silentFor(reachTimeout) }
+
+func (c *Client) silentFor(limit time.Duration) (names []string) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for _, server := range c.Layout().Servers {
-		if p := c.peers[endpointOf(server)]; p != nil && p.reach.doubted.Load() != nil {
-			if doubted = append(doubted, server.Name); p.reach.lost() {
-				lost = append(lost, server.Name)
-			}
+		if p := c.peers[endpointOf(server)]; p != nil && p.reach.silentFor(limit) {
+			names = append(names, server.Name)
 		}
 	}
-	return doubted, lost
+	return names
 }
 
 // CheckEnough asks every server, and says so unless those that a save needs answer and can write.

@@ -18,18 +18,19 @@ type postponed struct {
 	walks       int    // Until all of them have been looked at.
 	wanted      uint64 // Those of a sweep or a catch-up, which probably lack their copy.
 	wantedWalks int
+	all         uint64 // With the new ones, which a gateway has probably sent.
 }
 
 // add allows for a walk that is under way, and may have passed the new entries.
-func (p *postponed) add(wanted int) {
-	if p.walks = 2; wanted > 0 {
-		p.wanted, p.wantedWalks = p.wanted+uint64(wanted), p.walks
+func (p *postponed) add(blocks int, wanted bool) {
+	if p.walks, p.all = 2, p.all+uint64(blocks); wanted {
+		p.wanted, p.wantedWalks = p.wanted+uint64(blocks), p.walks
 	}
 }
 
 // settle counts a batch as paid. Only the end of a walk shows that none is left.
 func (p *postponed) settle(blocks int) {
-	if p.wanted > 0 {
+	if p.all -= min(p.all, uint64(blocks)); p.wanted > 0 {
 		p.wanted -= min(p.wanted-1, uint64(blocks))
 	}
 }
@@ -38,6 +39,18 @@ func (p *postponed) endWalk() {
 	if p.walks, p.wantedWalks = max(0, p.walks-1), max(0, p.wantedWalks-1); p.wantedWalks == 0 {
 		p.wanted = 0
 	}
+	if p.walks == 0 {
+		p.all = 0
+	}
+}
+
+// missing counts new blocks too once a walk has taken so long that it must be copying them.
+func (p *postponed) missing(walking time.Duration) uint64 {
+	const long = 10 * time.Second
+	if walking > long {
+		return max(p.wanted, p.all)
+	}
+	return p.wanted
 }
 
 func (r *Repairer) owe(name string, blocks []*block) error {
@@ -66,9 +79,9 @@ func (r *Repairer) owe(name string, blocks []*block) error {
 	switch p.owing, p.remains = true, true; {
 	case waiting == 0:
 	case p.throttled || r.unswept.any() || p.awaitsWalk || p.awaitsFeed > r.fed:
-		p.postponed.add(waiting)
+		p.postponed.add(waiting, true)
 	default:
-		p.postponed.add(0)
+		p.postponed.add(waiting, false)
 	}
 	return nil
 }
@@ -89,7 +102,9 @@ func (r *Repairer) payOrLeave(ctx context.Context, name string) (more bool, err 
 	r.mu.Lock()
 	p := r.peer(name)
 	slow, paying := p.slow || p.throttled, p.paying
-	p.paying = paying || slow
+	if p.paying = paying || slow; !paying {
+		p.payingSince = r.cfg.Clock()
+	}
 	r.mu.Unlock()
 	if !slow && !paying {
 		return r.pay(ctx, name, false)
