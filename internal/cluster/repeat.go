@@ -116,6 +116,11 @@ func (a *Admin) repeatAccess(ctx context.Context, all []*wire.Decision, keeper s
 		}
 		count += len(lost)
 	}
+	if keeper != "" && len(all) > 0 {
+		if err := a.Meta.TellLost(ctx, all[len(all)-1].TimeNs, keeper); err != nil {
+			return err
+		}
+	}
 	if count > 0 {
 		tell(fmt.Sprintf("Repeated decisions on devices and members: %d. 'vouch admin audit' shows them.", count))
 	}

@@ -43,7 +43,7 @@ func (s *Server) keeping(ctx context.Context, conn *rpc.Conn, told *wire.Keeping
 // restrict makes again those restrictions that the cluster has lost, and returns them.
 func (s *Server) restrict(ctx context.Context, conn *rpc.Conn, kept *wire.Restrictions) (*wire.Restrictions, error) {
 	lost, err := readControl(ctx, s, func(r kv.Reader) (*wire.Restrictions, error) { return control.Forgotten(r, kept, kept.Keeper) })
-	if err == nil && len(lost.All) > 0 {
+	if err == nil && (len(lost.All) > 0 || lost.LostNs != 0) {
 		if s.controlFormat() < formats.Restrictions {
 			return nil, rpc.Errorf(rpc.Unavailable, "lost restrictions need every metadata server upgraded and running")
 		}

@@ -628,12 +628,13 @@ type Device struct {
 	PublicKey     []byte                 `protobuf:"bytes,2,opt,name=public_key,json=publicKey,proto3" json:"public_key,omitempty"` // Empty until it enrols.
 	TokenKey      []byte                 `protobuf:"bytes,3,opt,name=token_key,json=tokenKey,proto3" json:"token_key,omitempty"`    // The public key in its one-time token.
 	Revoked       bool                   `protobuf:"varint,4,opt,name=revoked,proto3" json:"revoked,omitempty"`
-	AddedBy       string                 `protobuf:"bytes,60,opt,name=added_by,json=addedBy,proto3" json:"added_by,omitempty"`        // The control group fills this in.
-	User          string                 `protobuf:"bytes,160,opt,name=user,proto3" json:"user,omitempty"`                            // Whose it is, if anyone's. Only the id is stored.
-	UserId        uint64                 `protobuf:"fixed64,161,opt,name=user_id,json=userId,proto3" json:"user_id,omitempty"`        // The control group fills this in.
-	FarmToken     string                 `protobuf:"bytes,162,opt,name=farm_token,json=farmToken,proto3" json:"farm_token,omitempty"` // The one that enrolled it. The control group fills this in.
-	FormerKey     []byte                 `protobuf:"bytes,163,opt,name=former_key,json=formerKey,proto3" json:"former_key,omitempty"` // Of a returning one that has yet to use its token. The control group fills this in.
-	Maker         uint64                 `protobuf:"fixed64,164,opt,name=maker,proto3" json:"maker,omitempty"`                        // As in FarmToken.
+	AddedBy       string                 `protobuf:"bytes,60,opt,name=added_by,json=addedBy,proto3" json:"added_by,omitempty"`         // The control group fills this in.
+	User          string                 `protobuf:"bytes,160,opt,name=user,proto3" json:"user,omitempty"`                             // Whose it is, if anyone's. Only the id is stored.
+	UserId        uint64                 `protobuf:"fixed64,161,opt,name=user_id,json=userId,proto3" json:"user_id,omitempty"`         // The control group fills this in.
+	FarmToken     string                 `protobuf:"bytes,162,opt,name=farm_token,json=farmToken,proto3" json:"farm_token,omitempty"`  // The one that enrolled it. The control group fills this in.
+	FormerKey     []byte                 `protobuf:"bytes,163,opt,name=former_key,json=formerKey,proto3" json:"former_key,omitempty"`  // Of a returning one that has yet to use its token. The control group fills this in.
+	Maker         uint64                 `protobuf:"fixed64,164,opt,name=maker,proto3" json:"maker,omitempty"`                         // As in FarmToken.
+	InvitedNs     int64                  `protobuf:"varint,210,opt,name=invited_ns,json=invitedNs,proto3" json:"invited_ns,omitempty"` // When its token was made. The control group fills this in.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -734,6 +735,13 @@ func (x *Device) GetFormerKey() []byte {
 func (x *Device) GetMaker() uint64 {
 	if x != nil {
 		return x.Maker
+	}
+	return 0
+}
+
+func (x *Device) GetInvitedNs() int64 {
+	if x != nil {
+		return x.InvitedNs
 	}
 	return 0
 }
@@ -1247,8 +1255,9 @@ func (x *Restriction) GetUntilNs() int64 {
 type Restrictions struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	All           []*Restriction         `protobuf:"bytes,1,rep,name=all,proto3" json:"all,omitempty"`
-	Keeper        string                 `protobuf:"bytes,2,opt,name=keeper,proto3" json:"keeper,omitempty"`    // The device that handed them back.
-	Hearsay       bool                   `protobuf:"varint,3,opt,name=hearsay,proto3" json:"hearsay,omitempty"` // Only a replaced authority vouches for them.
+	Keeper        string                 `protobuf:"bytes,2,opt,name=keeper,proto3" json:"keeper,omitempty"`                // The device that handed them back.
+	Hearsay       bool                   `protobuf:"varint,3,opt,name=hearsay,proto3" json:"hearsay,omitempty"`             // Only a replaced authority vouches for them.
+	LostNs        int64                  `protobuf:"varint,4,opt,name=lost_ns,json=lostNs,proto3" json:"lost_ns,omitempty"` // The time of some other decision that an administrator has and the log lacks.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1302,6 +1311,13 @@ func (x *Restrictions) GetHearsay() bool {
 		return x.Hearsay
 	}
 	return false
+}
+
+func (x *Restrictions) GetLostNs() int64 {
+	if x != nil {
+		return x.LostNs
+	}
+	return 0
 }
 
 // SignedRestrictions is what a device keeps for the cluster, and hands back after a restore or a recovery.
@@ -3756,7 +3772,7 @@ const file_control_proto_rawDesc = "" +
 	"\n" +
 	"recoveries\x18[ \x03(\x04R\n" +
 	"recoveries\x12\x1a\n" +
-	"\buntil_ns\x18\xa0\x01 \x01(\x03R\auntilNs\"\x93\x02\n" +
+	"\buntil_ns\x18\xa0\x01 \x01(\x03R\auntilNs\"\xb3\x02\n" +
 	"\x06Device\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
 	"\n" +
@@ -3770,7 +3786,9 @@ const file_control_proto_rawDesc = "" +
 	"farm_token\x18\xa2\x01 \x01(\tR\tfarmToken\x12\x1e\n" +
 	"\n" +
 	"former_key\x18\xa3\x01 \x01(\fR\tformerKey\x12\x15\n" +
-	"\x05maker\x18\xa4\x01 \x01(\x06R\x05maker\"\x8b\x01\n" +
+	"\x05maker\x18\xa4\x01 \x01(\x06R\x05maker\x12\x1e\n" +
+	"\n" +
+	"invited_ns\x18\xd2\x01 \x01(\x03R\tinvitedNs\"\x8b\x01\n" +
 	"\n" +
 	"Membership\x12\x16\n" +
 	"\x06folder\x18\x01 \x01(\tR\x06folder\x12\x16\n" +
@@ -3838,11 +3856,12 @@ const file_control_proto_rawDesc = "" +
 	"\tDISABLING\x10\x04\x12\x0e\n" +
 	"\n" +
 	"FARM_TOKEN\x10\x05\x12\f\n" +
-	"\bDELETION\x10\x06\"f\n" +
+	"\bDELETION\x10\x06\"\x7f\n" +
 	"\fRestrictions\x12$\n" +
 	"\x03all\x18\x01 \x03(\v2\x12.vouch.RestrictionR\x03all\x12\x16\n" +
 	"\x06keeper\x18\x02 \x01(\tR\x06keeper\x12\x18\n" +
-	"\ahearsay\x18\x03 \x01(\bR\ahearsay\"\xbf\x01\n" +
+	"\ahearsay\x18\x03 \x01(\bR\ahearsay\x12\x17\n" +
+	"\alost_ns\x18\x04 \x01(\x03R\x06lostNs\"\xbf\x01\n" +
 	"\x12SignedRestrictions\x12\x1a\n" +
 	"\brestored\x18\x01 \x01(\x04R\brestored\x12\"\n" +
 	"\frestrictions\x18\x02 \x01(\fR\frestrictions\x12\x1c\n" +

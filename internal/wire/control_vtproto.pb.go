@@ -167,6 +167,7 @@ func (m *Device) CloneVT() *Device {
 	r.UserId = m.UserId
 	r.FarmToken = m.FarmToken
 	r.Maker = m.Maker
+	r.InvitedNs = m.InvitedNs
 	if rhs := m.PublicKey; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -412,6 +413,7 @@ func (m *Restrictions) CloneVT() *Restrictions {
 	r := new(Restrictions)
 	r.Keeper = m.Keeper
 	r.Hearsay = m.Hearsay
+	r.LostNs = m.LostNs
 	if rhs := m.All; rhs != nil {
 		tmpContainer := make([]*Restriction, len(rhs))
 		for k, v := range rhs {
@@ -1561,6 +1563,9 @@ func (this *Device) EqualVT(that *Device) bool {
 	if this.Maker != that.Maker {
 		return false
 	}
+	if this.InvitedNs != that.InvitedNs {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1934,6 +1939,9 @@ func (this *Restrictions) EqualVT(that *Restrictions) bool {
 		return false
 	}
 	if this.Hearsay != that.Hearsay {
+		return false
+	}
+	if this.LostNs != that.LostNs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3616,6 +3624,13 @@ func (m *Device) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.InvitedNs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.InvitedNs))
+		i--
+		dAtA[i] = 0xd
+		i--
+		dAtA[i] = 0x90
+	}
 	if m.Maker != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Maker))
@@ -4234,6 +4249,11 @@ func (m *Restrictions) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.LostNs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LostNs))
+		i--
+		dAtA[i] = 0x20
 	}
 	if m.Hearsay {
 		i--
@@ -6715,6 +6735,9 @@ func (m *Device) SizeVT() (n int) {
 	if m.Maker != 0 {
 		n += 10
 	}
+	if m.InvitedNs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.InvitedNs))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -6953,6 +6976,9 @@ func (m *Restrictions) SizeVT() (n int) {
 	}
 	if m.Hearsay {
 		n += 2
+	}
+	if m.LostNs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LostNs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -9171,6 +9197,25 @@ func (m *Device) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Maker = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 210:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field InvitedNs", wireType)
+			}
+			m.InvitedNs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.InvitedNs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -10642,6 +10687,25 @@ func (m *Restrictions) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Hearsay = bool(v != 0)
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LostNs", wireType)
+			}
+			m.LostNs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LostNs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -17746,6 +17810,25 @@ func (m *Device) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Maker = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 210:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field InvitedNs", wireType)
+			}
+			m.InvitedNs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.InvitedNs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -19258,6 +19341,25 @@ func (m *Restrictions) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Hearsay = bool(v != 0)
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LostNs", wireType)
+			}
+			m.LostNs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LostNs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

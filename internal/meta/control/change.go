@@ -235,6 +235,9 @@ func (e *edit) addDevice(added *wire.Device) (string, error) {
 		added = added.CloneVT()
 		added.AddedBy = e.command.Actor
 	}
+	if e.command.Format >= formats.Leavers {
+		added.InvitedNs = e.command.TimeNs
+	}
 	if returns {
 		added.FormerKey = e.command.Change.ProvenKeys[0]
 	}

@@ -1,6 +1,7 @@
 package control
 
 import (
+	"math"
 	"slices"
 	"strings"
 
@@ -93,9 +94,7 @@ func (m *machine) endLostTokens() {
 	if m.command.Format < formats.Leavers {
 		return
 	}
-	if names := m.cancelTokens(func(*wire.Device) bool { return true }); len(names) > 0 {
-		m.record(m.command.Actor, []string{"cancel the unused tokens of " + sample(names)}, names)
-	}
+	m.cancelUnused(math.MaxInt64)
 	m.endLeaversTokens()
 }
 
@@ -105,6 +104,15 @@ func (m *machine) endLeaversTokens() {
 		return slices.ContainsFunc(admins, func(a *wire.Administrator) bool { return (a.Name == name || name == "") && a.RemovedNs > sinceNs })
 	}
 	m.endTokensOf(m.command.Actor, hasLeft)
+}
+
+// cancelUnused cancels the tokens that were made by a time.
+func (m *machine) cancelUnused(byNs int64) {
+	if m.command.Format < formats.Leavers {
+		return
+	} else if names := m.cancelTokens(func(d *wire.Device) bool { return d.InvitedNs <= byNs }); len(names) > 0 {
+		m.record(m.command.Actor, []string{"cancel the unused tokens of " + sample(names)}, names)
+	}
 }
 
 // endTokensOf ends the farms' and SCIM's, by who made each and when.

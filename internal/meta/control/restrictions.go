@@ -228,7 +228,22 @@ func revokes(one *wire.Restriction, device *wire.Device) bool {
 // Forgotten returns those of the restrictions that the group has lost.
 func Forgotten(r kv.Reader, list *wire.Restrictions, keeper string) (_ *wire.Restrictions, err error) {
 	defer kv.Catch(&err)
-	return &wire.Restrictions{All: forgotten(r, list), Keeper: keeper}, nil
+	lost := &wire.Restrictions{All: lastOfEach(forgotten(r, list)), Keeper: keeper}
+	if state := loadState(r); state.Format >= formats.Leavers && list.LostNs > loadRollback(r).GetTimeNs() && uint64(list.LostNs/int64(time.Microsecond)) > state.Restored {
+		lost.LostNs = list.LostNs
+	}
+	return lost, nil
+}
+
+// lastOfEach leaves out those that a later one overrides, since following a disabling or a deletion does more than the next can take back.
+func lastOfEach(list []*wire.Restriction) []*wire.Restriction {
+	last := map[string]*wire.Restriction{}
+	for _, one := range list {
+		if about := string(matter(nil, one)); compareDecisions(one, last[about]) >= 0 {
+			last[about] = one
+		}
+	}
+	return slices.DeleteFunc(list, func(one *wire.Restriction) bool { return last[string(matter(nil, one))] != one })
 }
 
 func forgotten(r kv.Reader, list *wire.Restrictions) []*wire.Restriction {
@@ -241,9 +256,12 @@ func (m *machine) reimpose(list *wire.Restrictions) {
 	lost, source := forgotten(m.tx, list), "as"
 	if e.hearsay {
 		lost, source = hearsay(m.tx, lost, list.Keeper), "as device "+list.Keeper+" says, with a replaced authority's signature,"
-	} else if i := slices.IndexFunc(lost, func(one *wire.Restriction) bool { return one.Restored >= m.state.Restored }); i >= 0 {
+	} else if i := slices.IndexFunc(lost, func(one *wire.Restriction) bool { return one.Restored >= m.state.Restored }); i >= 0 || list.LostNs > loadRollback(m.tx).GetTimeNs() {
 		m.goBack() // Or what is decided from now on would use the lost decisions' versions again.
-		told := &wire.Rollback{Device: list.Keeper, LostNs: lost[i].TimeNs}
+		told := &wire.Rollback{Device: list.Keeper, LostNs: list.LostNs}
+		if i >= 0 {
+			told.LostNs = lost[i].TimeNs
+		}
 		if admin, is := strings.CutSuffix(list.Keeper, wire.AdministratorSuffix); is && m.command.Format >= formats.Leavers {
 			told.Device, told.ByServer, told.TimeNs = admin, true, m.command.TimeNs
 			kv.Save(m.tx, kv.Table(rollbackTag), told)

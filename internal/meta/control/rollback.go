@@ -8,7 +8,7 @@ import (
 )
 
 // If every server's disk goes back, only devices can tell. All of them do, for months, so the cluster has one alarm
-// in the name of the first. It changes nothing else, since a sick device may raise it too.
+// in the name of the first. Since a sick device may raise it too, it ends only the unused tokens that may have been spent.
 
 func loadRollback(r kv.Reader) *wire.Rollback {
 	return kv.Load[wire.Rollback](r, kv.Table(rollbackTag))
@@ -28,6 +28,7 @@ func (m *machine) raiseRollback(told *wire.Rollback) {
 	if isNewRollback(m.tx, told) {
 		kv.Save(m.tx, kv.Table(rollbackTag), &wire.Rollback{Device: told.Device, LostNs: told.LostNs, TimeNs: m.command.TimeNs})
 		m.record(m.command.Actor, []string{"hear from device " + told.Device + " that the servers have lost what they acknowledged on " + time.Unix(0, told.LostNs).UTC().Format(time.RFC3339)}, nil)
+		m.cancelUnused(told.LostNs)
 	}
 }
 

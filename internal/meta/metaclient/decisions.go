@@ -29,6 +29,12 @@ func (c *Client) Restrict(ctx context.Context, kept []*wire.Restriction, keeper 
 	return lost.GetAll(), err
 }
 
+// TellLost raises the alarm about a decision that the log lacks, unless a restore, a recovery or an earlier alarm explains that.
+func (c *Client) TellLost(ctx context.Context, decidedNs int64, keeper string) error {
+	_, err := call(ctx, c, wire.ControlGroup, bulk, wire.MetaRestrict, &wire.Restrictions{LostNs: decidedNs, Keeper: keeper})
+	return err
+}
+
 // callIfLogged gives an empty reply for a server of the last release, which keeps no log.
 func callIfLogged[Request, Reply any](ctx context.Context, c *Client, method rpc.Call[Request, Reply], request *Request) (*Reply, error) {
 	reply, err := call(ctx, c, wire.ControlGroup, bulk, method, request)
