@@ -5,6 +5,7 @@
 //	vouch-backup.json  {"format": 1}
 //	backups/NUMBER     one finished backup: a Manifest as JSON, then a line with the BLAKE3 hash of that
 //	groups/ID/         one Raft group's pages and blocks, stored as a block server does (package pack)
+//	groups/spare       empty, with room set aside for dropping backups
 //
 // A backup of a group is every key and value of its state at one instant, cut into pages (package pages),
 // and every block that this state retains. Pages are stored like blocks, in folder 0, so backups share

@@ -41,6 +41,21 @@ func (a *Archive) Map(ctx context.Context, m *Manifest) (*wire.ClusterMap, error
 	})
 }
 
+// Orders returns the ids of those that a backup's cluster had logged, as far as it can be read.
+func (a *Archive) Orders(ctx context.Context, m *Manifest) map[string]bool {
+	ids := map[string]bool{}
+	_ = a.withStore(ctx, wire.ControlGroup, func(s store) error { // Load reports a failure.
+		lower, upper := control.DecisionKeys()
+		for e := range (&reader{store: s}).scan(m.Groups[s.group], lower, upper) {
+			if d := (&wire.Decision{}); d.UnmarshalVT(e.Value) == nil && d.Order != nil {
+				ids[string(d.Order.Id)] = true
+			}
+		}
+		return nil
+	})
+	return ids
+}
+
 // NewRestore numbers a restore. The time and chance keep it apart from other restores of the same backup.
 // Time counts in microseconds, so that it soon passes the margin that an earlier restore added.
 func NewRestore(m *Manifest, lost *wire.ClusterMap, now time.Time) *wire.Restore {

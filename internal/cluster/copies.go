@@ -175,7 +175,7 @@ func (r *repetition) remake(ctx context.Context, o orphan) error {
 		epoch, err := r.Meta.Epoch(ctx, wire.ShardOf(o.Folder))
 		if err != nil {
 			return err
-		} else if block, err := r.Blocks.GetBlock(ctx, r.first.Folder.Id, hash); r.isCollected(err) {
+		} else if block, err := r.Blocks.GetBlock(ctx, r.first.Folder.Id, hash); err != nil && r.areCollected(ctx, []wire.Hash{hash}) {
 			return nil // The first purge has erased it, as after a recovery.
 		} else if err != nil {
 			return err

@@ -3,6 +3,7 @@ package cluster
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -28,6 +29,18 @@ func (a *Admin) DeleteFolder(ctx context.Context, name string) error {
 		return err
 	}
 	return a.Meta.ChangeUsage(ctx, &wire.UsageCommand{Folder: folder.Id, Quota: new(uint64)})
+}
+
+// endQuotasOfDeleted does the same for deletions that were repeated.
+func (a *Admin) endQuotasOfDeleted(ctx context.Context) error {
+	deleted, err := a.DeletedFolders(ctx)
+	if rpc.CodeOf(err) == rpc.Invalid { // A server that lacks the call has none.
+		return nil
+	}
+	for _, folder := range deleted {
+		err = errors.Join(err, a.Meta.ChangeUsage(ctx, &wire.UsageCommand{Folder: folder.Id, Quota: new(uint64)}))
+	}
+	return err
 }
 
 // Undelete brings back the folder that was last deleted under a name, with no members.

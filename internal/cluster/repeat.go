@@ -14,7 +14,7 @@ import (
 // Repeat makes again the decisions that the cluster has lost, and tells of each. It reads the copies in some directories,
 // in this administrator's, and beside the backups. The orders named in waived stay undone. It may itself be repeated.
 func (a *Admin) Repeat(ctx context.Context, homes, waived []string, tell func(string)) error {
-	all, logged, failures, err := a.gatherDecisions(ctx, homes)
+	all, logged, unread, err := a.gatherDecisions(ctx, homes)
 	if err != nil {
 		return err
 	}
@@ -27,7 +27,7 @@ func (a *Admin) Repeat(ctx context.Context, homes, waived []string, tell func(st
 	if err := a.repeatAccess(ctx, all, "", tell); err != nil {
 		return err
 	}
-	failures = errors.Join(failures, a.repeatWipes(ctx, all))
+	failures := errors.Join(a.repeatWipes(ctx, all), a.endQuotasOfDeleted(ctx))
 	a.keepDecisions(ctx)
 	unsettled := map[uint64]bool{} // Folders in which an order has just failed, or been left out.
 	for i, o := range orders {
@@ -49,8 +49,13 @@ func (a *Admin) Repeat(ctx context.Context, homes, waived []string, tell func(st
 			return cmp.Or(failures, ctx.Err())
 		}
 	}
-	return failures
+	if failures == nil && errors.Is(unread, decisions.ErrDamaged) {
+		return fmt.Errorf("%w; %w", unread, errOnlyUnread)
+	}
+	return errors.Join(unread, failures)
 }
+
+var errOnlyUnread = errors.New("the other decisions are repeated: give another copy to 'vouch admin decisions repeat', or redo by hand any that are missing")
 
 // gatherDecisions also returns the times of those that the cluster has, and the failures of copies.
 func (a *Admin) gatherDecisions(ctx context.Context, homes []string) (all []*wire.Decision, logged map[int64]bool, failures, err error) {

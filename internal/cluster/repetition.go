@@ -8,7 +8,7 @@ import (
 	"strings"
 	"time"
 
-	"vouch/internal/blocks/blockclient"
+	"vouch/internal/clock"
 	"vouch/internal/decisions"
 	"vouch/internal/rpc"
 	"vouch/internal/wire"
@@ -32,6 +32,7 @@ type repetition struct {
 	later     []*decisions.Order
 	unsettled map[uint64]bool
 	tell      func(string)
+	silent    string // The block server that is no longer waited for.
 }
 
 // run does nothing unless the folder lacks the order.
@@ -159,16 +160,35 @@ func (r *repetition) dropReach(ctx context.Context, through uint64) (uint64, err
 	return through, nil
 }
 
+// areCollected asks every server, and waits for those that are starting. It allows for one that stays silent, since a block that was acknowledged is on two.
 func (r *repetition) areCollected(ctx context.Context, hashes []wire.Hash) bool {
-	if missing, err := r.Blocks.Present(ctx, r.first.Folder.Id, 0, hashes); err != nil || len(missing) < len(hashes) {
-		return false
+	const patience, pause = 20 * time.Second, 200 * time.Millisecond
+	for some := range slices.Chunk(hashes, wire.MaxBlockBatch) {
+		request := &wire.ProbeRequest{}
+		for _, hash := range some {
+			request.Keys = wire.BlockKey{Folder: r.first.Folder.Id, Hash: hash}.Append(request.Keys)
+		}
+		left, stored := slices.Clone(r.Blocks.Layout().Servers), false
+		for began := time.Now(); ; {
+			left = slices.DeleteFunc(left, func(server *wire.Server) bool {
+				if server.Name == r.silent {
+					return false
+				}
+				ctx, cancel := context.WithTimeout(ctx, patience/4)
+				defer cancel()
+				reply, err := r.Blocks.Probe(ctx, server, request)
+				stored = stored || slices.ContainsFunc(reply.GetStates(), func(s wire.CopyState) bool { return s != wire.CopyState_ABSENT })
+				return err == nil
+			})
+			if r.silent = ""; len(left) == 1 {
+				r.silent = left[0].Name
+			}
+			if !stored && len(left) <= 1 {
+				break
+			} else if stored || time.Since(began) > patience || !clock.Sleep(ctx, pause) {
+				return false
+			}
+		}
 	}
-	_, err := r.Blocks.Get(ctx, r.first.Folder.Id, hashes[0]) // Present passes over a single copy.
-	return r.isCollected(err)
-}
-
-// isCollected judges a read's failure. It allows for one silent server, since a block that was acknowledged is on two.
-func (r *repetition) isCollected(err error) bool {
-	silent, _ := r.Blocks.Unreached()
-	return errors.Is(err, blockclient.ErrNotFound) || errors.Is(err, blockclient.ErrUnavailable) && len(silent) == 1
+	return true
 }

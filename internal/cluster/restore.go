@@ -125,7 +125,7 @@ func (a *Admin) LoadRestore(ctx context.Context, archive *backup.Archive, progre
 	if err == nil {
 		err = repeat()
 	}
-	r.Loaded = err == nil || r.Loaded && errors.Is(err, errActed) // An earlier load says nothing of servers that have been emptied since.
+	r.Loaded = err == nil || errors.Is(err, errOnlyUnread) || r.Loaded && errors.Is(err, errActed) // An earlier load says nothing of servers that have been emptied since.
 	return lacking, errors.Join(err, r.save(a.Dir))
 }
 

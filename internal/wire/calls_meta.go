@@ -67,7 +67,7 @@ var (
 
 	MetaChange        = rpc.NewCall[Change, ChangeReply](250, "meta.change", identity.Admin)
 	MetaTryChange     = rpc.NewCall[Change, Empty](258, "meta.try-change", identity.Admin) // It changes nothing.
-	MetaNote          = rpc.NewCall[AuditNote, Empty](251, "meta.note", metaFolderUser...)
+	MetaNote          = rpc.NewCall[AuditNote, Empty](251, "meta.note", identity.Gateway, identity.Admin, identity.Meta)
 	MetaOverview      = rpc.NewCall[Empty, Overview](252, "meta.overview", identity.Admin, identity.Meta)
 	MetaListDevices   = rpc.NewCall[ListRequest, DeviceList](253, "meta.list-devices", identity.Admin, identity.Meta)
 	MetaListFolders   = rpc.NewCall[ListRequest, FolderList](254, "meta.list-folders", identity.Admin, identity.Meta)

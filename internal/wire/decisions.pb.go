@@ -464,6 +464,8 @@ type Keeping struct {
 	UnkeptNs      *int64                 `protobuf:"varint,3,opt,name=unkept_ns,json=unkeptNs,proto3,oneof" json:"unkept_ns,omitempty"` // The age of the next decision, if there is one. Not stored.
 	Cleared       bool                   `protobuf:"varint,4,opt,name=cleared,proto3" json:"cleared,omitempty"`                         // An administrator knows that they are out of reach, so nothing is overdue until one is written again.
 	BackupNs      int64                  `protobuf:"varint,5,opt,name=backup_ns,json=backupNs,proto3" json:"backup_ns,omitempty"`       // When the newest backup in the first directory began.
+	Taker         string                 `protobuf:"bytes,6,opt,name=taker,proto3" json:"taker,omitempty"`                              // The administrator who took that.
+	Others        []*Keeping             `protobuf:"bytes,7,rep,name=others,proto3" json:"others,omitempty"`                            // The directory of each other taker's newest.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -533,6 +535,20 @@ func (x *Keeping) GetBackupNs() int64 {
 	return 0
 }
 
+func (x *Keeping) GetTaker() string {
+	if x != nil {
+		return x.Taker
+	}
+	return ""
+}
+
+func (x *Keeping) GetOthers() []*Keeping {
+	if x != nil {
+		return x.Others
+	}
+	return nil
+}
+
 var File_decisions_proto protoreflect.FileDescriptor
 
 const file_decisions_proto_rawDesc = "" +
@@ -576,13 +592,15 @@ const file_decisions_proto_rawDesc = "" +
 	"\rafter_time_ns\x18\x02 \x01(\x03R\vafterTimeNs\"B\n" +
 	"\tDecisions\x12!\n" +
 	"\x03all\x18\x01 \x03(\v2\x0f.vouch.DecisionR\x03all\x12\x12\n" +
-	"\x04last\x18\x02 \x01(\x04R\x04last\"\xac\x01\n" +
+	"\x04last\x18\x02 \x01(\x04R\x04last\"\xea\x01\n" +
 	"\aKeeping\x12 \n" +
 	"\vdirectories\x18\x01 \x03(\fR\vdirectories\x12\x18\n" +
 	"\athrough\x18\x02 \x01(\x04R\athrough\x12 \n" +
 	"\tunkept_ns\x18\x03 \x01(\x03H\x00R\bunkeptNs\x88\x01\x01\x12\x18\n" +
 	"\acleared\x18\x04 \x01(\bR\acleared\x12\x1b\n" +
-	"\tbackup_ns\x18\x05 \x01(\x03R\bbackupNsB\f\n" +
+	"\tbackup_ns\x18\x05 \x01(\x03R\bbackupNs\x12\x14\n" +
+	"\x05taker\x18\x06 \x01(\tR\x05taker\x12&\n" +
+	"\x06others\x18\a \x03(\v2\x0e.vouch.KeepingR\x06othersB\f\n" +
 	"\n" +
 	"_unkept_nsB\x15Z\x13vouch/internal/wireb\x06proto3"
 
@@ -629,11 +647,12 @@ var file_decisions_proto_depIdxs = []int32{
 	2,  // 9: vouch.Order.copies:type_name -> vouch.Copy
 	14, // 10: vouch.Copy.revision:type_name -> vouch.Revision
 	0,  // 11: vouch.Decisions.all:type_name -> vouch.Decision
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	5,  // 12: vouch.Keeping.others:type_name -> vouch.Keeping
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_decisions_proto_init() }

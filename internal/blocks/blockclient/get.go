@@ -53,11 +53,13 @@ func (c *Client) GetBlock(ctx context.Context, folder uint64, hash wire.Hash) (B
 	moving := c.reading.begin()
 	var witness chan struct{} // Set while the next server is being asked an empty question.
 	var raced *read           // One that was slow, while the next is tried.
+	var waiting []*peer
 	asked, failed, verdict := 0, 0, error(ErrNotFound)
 	askNext := func() {
 		if asked < len(peers) {
 			newest, witness = c.startRead(ctx, peers[asked], key, results), nil
 			watch.restart(newest.progress(), time.Now())
+			waiting = append(waiting, peers[asked])
 			asked++
 			check.Reset(firstSilence)
 		}
@@ -76,6 +78,7 @@ func (c *Client) GetBlock(ctx context.Context, folder uint64, hash wire.Hash) (B
 			} else if !hasNoGoodCopy(r.err) {
 				verdict = unavailable(r.err)
 			}
+			waiting = without(waiting, r.from)
 			if failed++; r == newest {
 				askNext()
 			}
@@ -91,6 +94,10 @@ func (c *Client) GetBlock(ctx context.Context, folder uint64, hash wire.Hash) (B
 				}
 			} else if witness == nil && asked < len(peers) {
 				witness = c.witness(ctx, peers[asked])
+			} else if asked < len(peers) {
+				continue
+			} else if c.doubt(newest.from); c.canDoWithout(waiting, len(peers)) {
+				return Block{}, fmt.Errorf("block %s: %w", hash, ErrUnavailable)
 			}
 		case <-witness:
 			if witness = nil; watch.suspects(newest.progress(), time.Now()) {
@@ -103,6 +110,14 @@ func (c *Client) GetBlock(ctx context.Context, folder uint64, hash wire.Hash) (B
 		}
 	}
 	return Block{}, fmt.Errorf("block %s: %w", hash, verdict)
+}
+
+// canDoWithout reports servers that have long been silent, and are too few to have all of an acknowledged block's copies.
+// A read that the others have failed then ends as it would if those refused connections.
+func (c *Client) canDoWithout(waiting []*peer, all int) bool {
+	return len(waiting) < all && !slices.ContainsFunc(waiting, func(p *peer) bool {
+		return !p.reach.silentFor(longestWait) || p != waiting[0] && (p.at.zone != waiting[0].at.zone || !c.Layout().Zoned())
+	})
 }
 
 // race returns nil unless a slow read may be tried on another server too.

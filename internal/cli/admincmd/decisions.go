@@ -46,10 +46,11 @@ func clearDecisionsCommand() *cobra.Command {
 }
 
 // tellOrdersSince lets a mistake be left out before a restore repeats it. 'restore load' reports a copy that cannot be read.
-func tellOrdersSince(cmd *cobra.Command, dir string, m *backup.Manifest) {
+func tellOrdersSince(cmd *cobra.Command, dir string, archive *backup.Archive, m *backup.Manifest) {
 	all, _ := decisions.Copy{Home: dir, Cluster: m.Cluster}.Read()
+	logged := archive.Orders(cmd.Context(), m)
 	for _, o := range decisions.Orders(all) {
-		if !o.IsWaived() && o.TimeNs >= m.Began.UnixNano() {
+		if !o.IsWaived() && (o.TimeNs >= m.Began.UnixNano() || !logged[string(o.Id)]) {
 			cmd.PrintErrf("That will repeat %s. If it was a mistake, add --except %s\n", cliutil.Text(o.About()), o.Name())
 		}
 	}

@@ -8,6 +8,7 @@ import (
 
 	"vouch/internal/cli/cliutil"
 	"vouch/internal/cluster"
+	"vouch/internal/identity"
 )
 
 func recoverCommand() *cobra.Command {
@@ -33,7 +34,10 @@ It exits 1 if any group stays stopped.`,
 			return err
 		}
 		cmd.PrintErrln("Every group has a leader.")
-		if err := admin.Repeat(ctx, nil, nil, teller(cmd)); err != nil {
+		if admin.Dialer.Credentials.Peer().Role != identity.Admin {
+			cmd.PrintErrln("Revocations and other decisions may have been lost. Run 'vouch admin decisions repeat' now, from an administrator's directory.")
+			return nil
+		} else if err := admin.Repeat(ctx, nil, nil, teller(cmd)); err != nil {
 			return fmt.Errorf("%w. Run 'vouch admin decisions repeat'", err)
 		}
 		cmd.PrintErrln("If another administrator or the console made the last decision, give its directory to 'vouch admin decisions repeat'.")

@@ -65,7 +65,7 @@ func restoreInitCommand() *cobra.Command {
 		}
 		cmd.PrintErrf("Set up %s for backup %d, of %s. Start its metadata and block servers, and then run:\n  vouch admin restore load %s --admin %s\n",
 			args[2], m.Number, m.Began.Format(time.RFC3339), args[0], filepath.Join(args[2], cluster.AdminName))
-		tellOrdersSince(cmd, args[0], m)
+		tellOrdersSince(cmd, args[0], archive, m)
 		return nil
 	}
 	return cmd

@@ -24,6 +24,7 @@ const (
 	sendPatience          = 2 * time.Minute
 	leastPause, mostPause = 100 * time.Millisecond, 5 * time.Second
 	pressedFor            = time.Minute
+	restPerWait           = 5
 )
 
 type pressure struct {
@@ -35,6 +36,9 @@ type pressure struct {
 	easedBy   atomic.Int64 // That much free room ends the pressure at once: something other than evictions has made it.
 	demands   chan demand
 	stopped   chan struct{}
+	// After a long wait in vain for the servers, writes ask no more until this time, or until sent has changed. Only Run uses these.
+	restUntil time.Time
+	restsAt   int64
 }
 
 // demand asks Run to evict until nothing is lacking.
@@ -132,6 +136,8 @@ func (s *Keeper) meet(d demand) {
 	defer close(d.done)
 	if !d.lacking(content.RoomOn(s.disk)).remains() || !s.core.Connected() { // Going offline takes nothing away.
 		return
+	} else if time.Now().Before(s.restUntil) && s.sent.Load() == s.restsAt {
+		return
 	}
 	_ = s.core.Settle(true)        // It frees what was deleted, and a save cannot go before it. Status reports a failure.
 	room := content.RoomOn(s.disk) // The disk may be emptied while files make way.
@@ -157,7 +163,12 @@ func (s *Keeper) meet(d demand) {
 			}
 		}
 	}
-	if left, _ := s.evictInTurn(victims, over); left != over {
+	began := time.Now()
+	left, answered := s.evictInTurn(victims, over)
+	if waited := time.Since(began); !answered && waited > mostPause {
+		s.restUntil, s.restsAt = time.Now().Add(restPerWait*waited), s.sent.Load()
+	}
+	if left != over {
 		s.easedBy.Store(room.Free + over.bytes + 2*room.Reserve)
 		s.pressedAt.Store(new(time.Now()))
 		for range 2 { // The first round may free the last thing that needs a body.

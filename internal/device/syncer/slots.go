@@ -1,10 +1,14 @@
 package syncer
 
 import (
+	"cmp"
+	"context"
 	"slices"
 	"sync"
 	"time"
 
+	"vouch/internal/link"
+	"vouch/internal/rpc"
 	"vouch/internal/wire"
 )
 
@@ -67,6 +71,22 @@ func (s *slots) take(folder, file uint64, bytes int) (giveBack func()) {
 		default:
 		}
 	}
+}
+
+// hold runs a put that has a slot. One that only waits for its folder's shard fails while every slot is taken, so other folders go on.
+func (s *slots) hold(ctx context.Context, put func(context.Context) error) error {
+	holding, giveUp := context.WithCancelCause(ctx)
+	defer giveUp(nil)
+	began := time.Now()
+	err := put(link.WatchRefusals(holding, func(err error) {
+		if rpc.AsError(err).Reason == wire.Leaderless && len(s.all) == cap(s.all) && time.Since(began) > slotSpan {
+			giveUp(err)
+		}
+	}))
+	if err != nil && ctx.Err() == nil {
+		return cmp.Or(context.Cause(holding), err)
+	}
+	return err
 }
 
 func (s *slots) shareOf(folder uint64) *share {

@@ -131,7 +131,7 @@ func (s *Sender) putMissing(ctx context.Context, upload *outbox.Upload, blocks [
 		sent := s.order.begin(upload.ID, block.Size)
 		puts.Go(func() error {
 			defer giveBack()
-			err := s.put(putCtx, upload, block)
+			err := s.slots.hold(putCtx, func(ctx context.Context) error { return s.put(ctx, upload, block) })
 			sent(err)
 			finish(block, err == nil)
 			return err

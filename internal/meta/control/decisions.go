@@ -20,6 +20,9 @@ const (
 
 func loggedKey(number uint64) kv.Key { return kv.Table(loggedTag).Number(number) }
 
+// DecisionKeys bounds the keys of the log. Each value is a wire.Decision.
+func DecisionKeys() (lower, upper kv.Key) { return kv.Table(loggedTag), kv.Table(loggedTag).End() }
+
 func lastLogged(r kv.Reader) (number uint64) {
 	kv.ScanBack(r, kv.Table(loggedTag), kv.Table(loggedTag).End(), func(key, _ []byte) bool {
 		number = kv.LastNumber(key)
@@ -62,6 +65,9 @@ func loadKeeping(r kv.Reader) *wire.Keeping {
 // keep hears that some directories of backups have the log up to a number, or that none can be reached.
 func (m *machine) keep(told *wire.Keeping) {
 	stored := loadKeeping(m.tx)
+	if m.command.Format >= formats.NewestBackup {
+		m.keepOthers(stored, told)
+	}
 	newest := true // A restore takes the newest backup, and the decisions beside that.
 	for _, dir := range told.Directories {
 		if m.command.Format >= formats.NewestBackup && told.BackupNs != 0 {
@@ -85,10 +91,34 @@ func (m *machine) keep(told *wire.Keeping) {
 	kv.Save(m.tx, kv.Table(keepingTag), stored)
 }
 
+// keepOthers follows each other administrator's newest backup, so that one person's trial does not stand in for the timer's.
+func (m *machine) keepOthers(stored, told *wire.Keeping) {
+	if told.Cleared {
+		stored.Others = nil
+	}
+	if len(told.Directories) == 0 {
+		return
+	}
+	isHere := func(k *wire.Keeping) bool { return bytes.Equal(k.Directories[0], told.Directories[0]) }
+	if actor := m.command.Actor; told.BackupNs > stored.BackupNs {
+		if stored.Taker != "" && !stored.Cleared {
+			stored.Others = append(stored.Others, &wire.Keeping{Taker: stored.Taker, Directories: [][]byte{stored.Directories[0]}, Through: stored.Through})
+		}
+		stored.Taker, stored.Others = actor, slices.DeleteFunc(stored.Others, func(k *wire.Keeping) bool { return k.Taker == actor || isHere(k) })
+	}
+	if i := slices.IndexFunc(stored.Others, isHere); i >= 0 && told.Through <= lastLogged(m.tx) {
+		stored.Others[i].Through = max(stored.Others[i].Through, told.Through)
+	}
+}
+
 // firstUnkept returns nil in a cluster that has no backups.
 func firstUnkept(r kv.Reader) *wire.Decision {
 	if stored := loadKeeping(r); len(stored.Directories) > 0 {
-		return kv.Load[wire.Decision](r, loggedKey(stored.Through+1))
+		through := stored.Through
+		for _, other := range stored.Others {
+			through = min(through, other.Through)
+		}
+		return kv.Load[wire.Decision](r, loggedKey(through+1))
 	}
 	return nil
 }
