@@ -155,8 +155,7 @@ func (r *repetition) orphans(ctx context.Context) (orphans []orphan, _ error) {
 	return orphans, nil
 }
 
-// remake commits a lost copy under its own ids, so that what its author sends again follows from it.
-// It goes to the top of its folder if its directory was lost too.
+// remake puts a lost copy's content in its folder's history. Only its author knows what became of the file, so that is not made current.
 func (r *repetition) remake(ctx context.Context, o orphan) error {
 	folders, err := r.allFolders(ctx)
 	if err != nil {
@@ -183,19 +182,18 @@ func (r *repetition) remake(ctx context.Context, o orphan) error {
 			return err
 		}
 	}
-	was, where := o.Revision, ""
-	op := &wire.Op{Id: was.Id, File: was.File, Kind: was.Kind, Place: was.Place.CloneVT(), Attributes: was.Attributes, Content: o.content}
-	if above, _, err := r.chain(ctx, o.Folder, op.Place.Directory); err != nil {
-		return err
-	} else if len(above) == 0 && op.Place.Directory != wire.RootDirectory {
-		op.Id, op.Place.Directory, where = randomID(), wire.RootDirectory, ", at the top of its folder"
-	}
-	outcomes, err := r.recommit(ctx, &wire.Order{Folder: folders[at]}, []*wire.Op{op}, r.first)
+	id, was := randomID(), o.Revision
+	file, place := wire.CopyID(id, 0), &wire.Place{Directory: wire.RootDirectory, Name: fmt.Appendf(nil, "lost copy %x", id[:4])}
+	outcomes, err := r.recommit(ctx, &wire.Order{Folder: folders[at]}, []*wire.Op{
+		{Id: id, File: file, Kind: was.Kind, Place: place, Attributes: was.Attributes, Content: o.content},
+		{Id: randomID(), Verb: wire.Op_DELETE, File: file, Parent: id, Kind: was.Kind, Place: place, Origin: &wire.Origin{}},
+	}, r.first)
 	if err != nil {
 		return err
 	} else if len(outcomes) == 0 || outcomes[0].Result == wire.Outcome_REFUSED {
 		return rpc.Errorf(rpc.Invalid, "its folder refuses it")
 	}
-	r.tell(fmt.Sprintf("%q was a copy of what is purged, and the servers had lost it. It is made again%s.", o.Path, where))
+	r.tell(fmt.Sprintf("%q was a copy of what is purged, and the servers had lost it. Its content is kept as the deleted file %q: restore that if it is missed, and otherwise purge it.",
+		o.Path, folders[at].Name+"/"+string(place.Name)))
 	return nil
 }
