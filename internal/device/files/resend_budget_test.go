@@ -2,6 +2,7 @@ package files_test
 
 import (
 	"fmt"
+	"maps"
 	"testing"
 	"time"
 
@@ -89,6 +90,31 @@ func TestADevicesRewindIsSentAgainAsOne(t *testing.T) {
 			for _, revision := range s.revisions()[restored:] {
 				require.NotNil(t, revision.Origin, "the brake would count %s", revision.Place.Name)
 			}
+		})
+	}
+}
+
+func TestAnEvictedSaveIsSentAgainIfItsBlocksSurvive(t *testing.T) {
+	for _, size := range []int{100, wire.BlockSize + megabyte} {
+		inBubble(t, func(t *testing.T, s *servers) {
+			ana := s.join("ana")
+			ana.write("edited", "earlier")
+			strike := s.disaster(ana)
+			want := tree{"new": noise(1, size), "edited": noise(2, size)}
+			for name, text := range want {
+				ana.write(name, text)
+			}
+			ana.wait()
+			surviving := maps.Clone(s.blocks)
+			ana.write("gone", noise(3, size))
+			ana.wait()
+			_, err := ana.Evict("shared", nil)
+			require.NoError(t, err)
+			strike()
+			s.blocks = surviving
+			connectInTurn(ana)
+			require.Equal(t, brief(want), brief(s.join("ben").tree()))
+			require.Equal(t, brief(want), brief(ana.tree()))
 		})
 	}
 }

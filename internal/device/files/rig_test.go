@@ -350,10 +350,13 @@ func (g *gateway) Missing(ctx context.Context, request *wire.MissingRequest) (*w
 		<-ctx.Done()
 		return nil, ctx.Err()
 	}
-	g.servers.mu.Lock()
-	defer g.servers.mu.Unlock()
-	stored := func(hash wire.Hash) bool { return g.servers.blocks[hash] != nil }
-	return &wire.MissingReply{Hashes: wire.JoinHashes(slices.DeleteFunc(wire.SplitHashes(request.Hashes), stored))}, nil
+	return &wire.MissingReply{Hashes: g.servers.lacking(request.Hashes)}, nil
+}
+
+func (s *servers) lacking(hashes []byte) []byte {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return wire.JoinHashes(slices.DeleteFunc(wire.SplitHashes(hashes), func(hash wire.Hash) bool { return s.blocks[hash] != nil }))
 }
 
 func (*gateway) Keep(context.Context, *wire.KeepRequest) error { return nil }
@@ -458,7 +461,13 @@ func (m *member) Heads(_ context.Context, request *wire.HeadsRequest) (*wire.Hea
 		return nil, errOffline
 	}
 	defer m.travel()
-	return folder.Heads(m.servers.meta.View(), request)
+	reply, err := folder.Heads(m.servers.meta.View(), request)
+	if err == nil && !request.Reread && len(request.Blocks) > 0 {
+		if reply.Lacking = request.Blocks; request.Folders[0] == folderID { // The rig's one store of blocks stands for that folder's.
+			reply.Lacking = m.servers.lacking(request.Blocks)
+		}
+	}
+	return reply, err
 }
 
 func (m *member) History(_ context.Context, request *wire.HistoryRequest) (*wire.HistoryReply, error) {

@@ -64,7 +64,7 @@ func (f *File) Remaining(w Work) Work {
 		w = w.undeleted()
 	}
 	switch {
-	case w.Seq == 0 || f.isKept():
+	case w.Seq == 0 || f.IsKept():
 		return w
 	case f.base == nil:
 		return Work{Summary: Summary{TimeNs: w.TimeNs}, Ops: w.Ops}
@@ -90,11 +90,11 @@ func (f *File) SeeOnly(head *wire.Revision) bool {
 	return enough
 }
 
-// isKept reports whether the servers have the work, or had it until it expired.
-func (f *File) isKept() bool { return f.kept || f.Work.Seq < f.Parting && f.Work.Seq <= f.Expired }
+// IsKept reports whether the servers have the work, or had it until it expired.
+func (f *File) IsKept() bool { return f.kept || f.Work.Seq < f.Parting && f.Work.Seq <= f.Expired }
 
 // LostWork reports whether the servers lack the work, but have what it was built on.
-func (f *File) LostWork() bool { return !f.isKept() && f.base != nil }
+func (f *File) LostWork() bool { return !f.IsKept() && f.base != nil }
 
 // MovedThere reports whether the servers have moved the file since what the work was built on.
 func (f *File) MovedThere() bool {
@@ -159,7 +159,7 @@ func alive(r *wire.Revision) bool { return r != nil && !r.Deleted }
 func (f *File) decide() change {
 	c := change{File: f}
 	switch {
-	case f.isKept():
+	case f.IsKept():
 		return c
 	case f.Last == nil:
 		c.deletes = f.Work.Deleted && alive(f.base) && alive(f.head)

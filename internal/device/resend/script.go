@@ -96,7 +96,7 @@ func (c *change) retraces() bool {
 	switch {
 	case c.deletes:
 		return c.head == c.base
-	case c.Last == nil || c.isKept() || !c.Work.Took(c.Last.Place):
+	case c.Last == nil || c.IsKept() || !c.Work.Took(c.Last.Place):
 		return false
 	}
 	return c.creates && c.head == nil || alive(c.base) && alive(c.head) && !c.MovedThere() && (c.moves || c.base.Place.EqualVT(c.Last.Place))

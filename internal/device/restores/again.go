@@ -81,10 +81,14 @@ func (c *Crossing) End(deletions []*wire.Revision) ([]*wire.Revision, error) {
 	if err != nil {
 		return nil, err
 	}
+	onServers, err := c.survivingBlocks(files)
+	if err != nil {
+		return nil, err
+	}
 	c.core.QueueNow()
 	c.core.Locked(func() {
 		if !c.Folder.Rebuilding { // Its index cannot say what is this device's.
-			c.sendAgain(files, deletions)
+			c.sendAgain(files, deletions, onServers)
 		}
 		noteUnseen()
 		deletions = slices.DeleteFunc(deletions, func(d *wire.Revision) bool { return c.living(d.File) == nil })
@@ -130,10 +134,10 @@ func (c *Crossing) readHistory(ctx context.Context, file *resend.File) error {
 	}
 }
 
-func (c *Crossing) sendAgain(files []*resend.File, deletions []*wire.Revision) {
+func (c *Crossing) sendAgain(files []*resend.File, deletions []*wire.Revision, onServers map[wire.Hash]bool) {
 	c.findMissedMoves(files)
 	worked := slices.DeleteFunc(slices.Clone(files), func(file *resend.File) bool { return file.Work.Seq == 0 })
-	c.core.SendFirst(c, c.plan(worked, deletions), worked)
+	c.core.SendFirst(c, c.plan(worked, deletions, onServers), worked)
 	for _, head := range c.own { // A deletion of a colleague's lost revision is one of what that replaced.
 		if ops := c.core.OpsOf(c.Folder.Key(head.File)); len(ops) == 1 && c.core.Get(ops[0].Key()).Entry != nil && resend.Supersedes(ops[0].Op, head, c.Parting) {
 			c.core.Follow(ops[0], head)
@@ -181,8 +185,8 @@ const sparedOriginal = "a deletion was not sent again after the servers went bac
 
 const replacedOriginal = "the servers went back, and a file that was saved before this one was replaced is lost. If that was its copy, `vouch log` has the original"
 
-func (c *Crossing) plan(files []*resend.File, deletions []*wire.Revision) resend.Plan {
-	f, onServers := c.Folder, resend.BlocksOf(c.own)
+func (c *Crossing) plan(files []*resend.File, deletions []*wire.Revision, onServers map[wire.Hash]bool) resend.Plan {
+	f := c.Folder
 	for _, file := range files {
 		e := c.core.Get(f.Key(file.ID))
 		if file.Last = c.living(file.ID); file.Last != nil && e.Saved != nil && entry.SameContent(e.Saved.Content, file.Last.Content) {
@@ -216,23 +220,4 @@ func (c *Crossing) plan(files []*resend.File, deletions []*wire.Revision) resend
 		}
 	}
 	return plan
-}
-
-// hasChanges reports whether each block in which a file differs from a base is on the servers or on this disk.
-func (c *Crossing) hasChanges(e tree.File, base *wire.Content, onServers map[wire.Hash]bool) bool {
-	if !e.Saved.Partial {
-		return true
-	}
-	version, err := c.core.Open(e.Key)
-	if err != nil {
-		return false
-	}
-	defer version.Close()
-	return !slices.ContainsFunc(entry.ChangedBlocks(base, e.Saved.Content), func(block uint32) bool {
-		if onServers[e.Saved.Content.BlockHash(int(block))] {
-			return false
-		}
-		_, err := version.ReadAt(c.core.LocalContext(), make([]byte, 1), int64(block)*wire.BlockSize)
-		return err != nil
-	})
 }

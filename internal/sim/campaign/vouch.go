@@ -83,7 +83,11 @@ func (c *vouchClient) Heads(_ context.Context, request *wire.HeadsRequest) (*wir
 	if !c.reachable() {
 		return nil, errOffline
 	}
-	return folder.Heads(c.servers.shard.View(), request)
+	reply, err := folder.Heads(c.servers.shard.View(), request)
+	if err == nil && !request.Reread {
+		reply.Lacking = wire.JoinHashes(slices.DeleteFunc(wire.SplitHashes(request.Blocks), c.servers.has))
+	}
+	return reply, err
 }
 
 func (c *vouchClient) History(_ context.Context, request *wire.HistoryRequest) (*wire.HistoryReply, error) {
