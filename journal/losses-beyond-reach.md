@@ -7,7 +7,7 @@ A model went through the losses that the journal admits, by reading. None of the
 | Loss | Why |
 |---|---|
 | After every server goes back, later work is missing until its authors connect | [The two histories leave the same disks](limits-of-going-back.md#every-server-is-rolled-back). Colleagues now name an absent author's moves and deletions |
-| Only a file's last save is sent again, and no edit that its author has evicted | Those bytes were only on the lost servers. To keep them, a device would need all that it has saved since any backup, which a budget forbids. A colleague's copy goes to quarantine |
+| Only a file's last save is sent again, and no evicted edit whose blocks the servers have lost | Those bytes were only on the lost servers. To keep them, a device would need all that it has saved since any backup, which a budget forbids. A colleague's copy goes to quarantine |
 | A machine that was installed anew sends no earlier work again | It has no record of that work, and any bytes that it has are a member's copy like others. [Sending such a copy](bugs/restore-loses-an-acknowledged-edit-of-a-file-on-demand.md) can publish damage |
 | An unsent save dies with its disk, or with a state that is deleted or put back | That was its only copy. If the whole disk goes back, [nothing even tells](limits-of-going-back.md#a-devices-whole-disk-goes-back) |
 | `sync` and `sync -f` do not make a save durable | The kernel does not pass them to the mount, so a script with the call and one without look the same |

@@ -7,5 +7,5 @@
 - **Wrong at first:** The copy was made current, under its own ids. A second tester deleted, redacted or moved it after the purge, and the secret came back for good: `repeated-purge-publishes-a-copy-that-was-cleaned-up`.
 - **Weighed:** Keeping the file in the wrong folder's history, as a drop does, gives the secret back to that folder. Listing hashes would keep a way to confirm a guess at the secret for good, so the order names the source by its revision's id.
 - **Cost:** The search comes before the purge. It gives up past a million lookups, 64 folders that match or 10 s of a shard's silence, and the command then says so. If the copy's folder is newer than the backup, the load stops and names the file.
-- **Still open:** A copy that its author had evicted does not come back under its name, until someone restores that deleted file. Marked test: `issues/copies-before-orders/repeated-purge-destroys-what-was-moved-out`.
-- **Test:** `TestAnOrderListsWholeCopiesAndSaysIfThereAreMore`, and the script `repeated-purge-publishes-a-copy-that-was-cleaned-up`.
+- **Wrong next:** With the content only in history, a copy that its author had evicted stayed away. A device now asks which blocks of its lost saves the servers have, and sends those saves again too. So only the author, who knows what became of the copy, makes it current. That costs one question for each 4,096 such blocks, after a restore or a recovery.
+- **Test:** `TestAnOrderListsWholeCopiesAndSaysIfThereAreMore`, `TestAnEvictedSaveIsSentAgainIfItsBlocksSurvive`, and the scripts `repeated-purge-destroys-what-was-moved-out` and `repeated-purge-publishes-a-copy-that-was-cleaned-up`.

@@ -2,6 +2,6 @@
 
 - **Case:** One bit rots in an old page of decisions beside the backups. All that it held is in the backup itself, yet every `restore load` fails, and `restore open` says to run it again.
 - **Found by:** A tester (a model), on the real programs. It repeats, and passes without its trigger.
-- **Cause:** `cluster/repeat.go` and `cluster/restore.go`. **Lead:** Count it as loaded, with exit 1, as for missing blocks.
+- **Cause:** Any failure of a repeat left the load unfinished.
 - **Fix:** If a damaged page is the only failure, the load names it and exits 1, but counts as finished, as it does with missing blocks.
 - **Test:** The script `rotten-decision-page-stops-a-restore`.
