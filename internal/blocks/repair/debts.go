@@ -18,11 +18,15 @@ type postponed struct {
 	walks       int    // Until all of them have been looked at.
 	wanted      uint64 // Those of a sweep or a catch-up, which probably lack their copy.
 	wantedWalks int
-	all         uint64 // With the new ones, which a gateway has probably sent.
+	all         uint64    // With the new ones, which a gateway has probably sent.
+	since       time.Time // When there last were none.
 }
 
 // add allows for a walk that is under way, and may have passed the new entries.
-func (p *postponed) add(blocks int, wanted bool) {
+func (p *postponed) add(blocks int, wanted bool, now time.Time) {
+	if p.all == 0 {
+		p.since = now
+	}
 	if p.walks, p.all = 2, p.all+uint64(blocks); wanted {
 		p.wanted, p.wantedWalks = p.wanted+uint64(blocks), p.walks
 	}
@@ -44,10 +48,10 @@ func (p *postponed) endWalk() {
 	}
 }
 
-// missing counts new blocks too once a walk has taken so long that it must be copying them.
-func (p *postponed) missing(walking time.Duration) uint64 {
+// missing counts new blocks too once some have waited for longer than a busy moment, over however many walks.
+func (p *postponed) missing(now time.Time) uint64 {
 	const long = 10 * time.Second
-	if walking > long {
+	if now.Sub(p.since) > long {
 		return max(p.wanted, p.all)
 	}
 	return p.wanted
@@ -79,9 +83,9 @@ func (r *Repairer) owe(name string, blocks []*block) error {
 	switch p.owing, p.remains = true, true; {
 	case waiting == 0:
 	case p.throttled || r.unswept.any() || p.awaitsWalk || p.awaitsFeed > r.fed:
-		p.postponed.add(waiting, true)
+		p.postponed.add(waiting, true, r.cfg.Clock())
 	default:
-		p.postponed.add(waiting, false)
+		p.postponed.add(waiting, false, r.cfg.Clock())
 	}
 	return nil
 }
@@ -102,9 +106,7 @@ func (r *Repairer) payOrLeave(ctx context.Context, name string) (more bool, err 
 	r.mu.Lock()
 	p := r.peer(name)
 	slow, paying := p.slow || p.throttled, p.paying
-	if p.paying = paying || slow; !paying {
-		p.payingSince = r.cfg.Clock()
-	}
+	p.paying = paying || slow
 	r.mu.Unlock()
 	if !slow && !paying {
 		return r.pay(ctx, name, false)

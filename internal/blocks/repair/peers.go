@@ -37,17 +37,16 @@ type peer struct {
 	throttled bool // Likewise, for a fetch of spare copies that met its limit on bandwidth.
 
 	// The walk through what it is owed.
-	owing       bool // The list may have entries.
-	due         time.Time
-	retry       time.Duration
-	after       wire.BlockKey
-	began       time.Time
-	remains     bool                   // This walk has left entries behind, or more came in.
-	again       map[wire.BlockKey]bool // Owed anew, during the batch in hand.
-	paying      bool                   // Its goroutine runs.
-	postponed   postponed
-	payingSince time.Time
-	walked      bool // To its end, since this server started and under this map.
+	owing     bool // The list may have entries.
+	due       time.Time
+	retry     time.Duration
+	after     wire.BlockKey
+	began     time.Time
+	remains   bool                   // This walk has left entries behind, or more came in.
+	again     map[wire.BlockKey]bool // Owed anew, during the batch in hand.
+	paying    bool                   // Its goroutine runs.
+	postponed postponed
+	walked    bool // To its end, since this server started and under this map.
 
 	// The blocks without a good copy that this walk and the last one met.
 	losing, lost float64
@@ -270,11 +269,7 @@ func (r *Repairer) exposure(copies uint64) (missing, lostBlocks uint64) {
 	defer r.mu.Unlock()
 	lostBlocks = uint64(math.Ceil(r.peer(r.cfg.Name).lost))
 	for _, p := range r.peers {
-		var walking time.Duration
-		if p.paying {
-			walking = r.cfg.Clock().Sub(p.payingSince)
-		}
-		missing += (p.postponed.missing(walking) + 1) / 2
+		missing += (p.postponed.missing(r.cfg.Clock()) + 1) / 2
 	}
 	if !r.unswept.any() && !slices.ContainsFunc(layout.Servers, func(s *wire.Server) bool { return !r.peer(s.Name).up }) {
 		return missing, lostBlocks

@@ -94,3 +94,17 @@ func TestASlowServerIsNotCalledWholeBeforeItHasItsCopies(t *testing.T) {
 	s.workUntilSettled()
 	require.True(t, served())
 }
+
+func TestNewBlocksCountAsMissingOnceTheyHaveWaitedOverSeveralWalks(t *testing.T) {
+	var p postponed
+	start := time.Now()
+	p.add(10, false, start)
+	p.add(290, false, start.Add(time.Second))
+	require.Zero(t, p.missing(start.Add(5*time.Second)))
+	p.settle(10)
+	p.endWalk()
+	require.EqualValues(t, 290, p.missing(start.Add(15*time.Second)))
+	p.settle(290)
+	p.add(1, false, start.Add(time.Minute))
+	require.Zero(t, p.missing(start.Add(time.Minute)))
+}
