@@ -4,6 +4,5 @@ These were written, and not tested enough to land. Apply one with `git apply -3`
 
 | Patch | Mends | Needs first |
 |---|---|---|
-| [restores-and-stalls](restores-and-stalls.patch) | A repeated purge that brings back a copy of the secret. Most of `issues/undoing`, `late-dates`, `untrue-status`, `revocations-come-back`, `failing-restores`, `silent-block-servers` and `stopped-shards-stall-others` | Its scripts passed only once. It reopens `repeated-purge-destroys-what-was-moved-out`, and grows the gateway by 5 lines |
 | [busy-files-and-copies](busy-files-and-copies.patch) | `issues/busy-temporary-files`, and five scripts of `issues/copies-of-ignored-files` | It fails `TestEverydayProgramsSyncUnaided/sqlite3` with a needless quarantine |
 | [filtered-saves](filtered-saves.patch) | A late failure does not mark what was filtered from its save | A run of `test/apps` |
