@@ -78,3 +78,19 @@ func TestAnInputStaysDeletedIfOnlyAListOfOutputsIsUnfinished(t *testing.T) {
 		require.Error(t, err)
 	})
 }
+
+func TestAnInputStaysDeletedIfOnlyItsScriptsListOfOutputsIsUnfinished(t *testing.T) {
+	inBubble(t, func(t *testing.T, s *servers) {
+		script := withGoodDoc(s).program()
+		list, worker := script.open("done", overwrite), script.child()
+		worker.read("doc")
+		worker.open("out", overwrite).write("whole").close()
+		list.handTo(worker).write("doc")
+		worker.remove("doc")
+		time.Sleep(time.Minute)
+		list.die()
+		time.Sleep(time.Minute)
+		_, err := s.join("b").tryRead("doc")
+		require.Error(t, err)
+	})
+}

@@ -1,6 +1,8 @@
 package files
 
 import (
+	"slices"
+
 	"vouch/internal/device/entry"
 	"vouch/internal/device/held"
 	"vouch/internal/device/vfs"
@@ -21,7 +23,8 @@ func (c *Core) HoldOpenDrafts() {
 	c.mu.Lock()
 	defer c.unlock()
 	for n := range c.working {
-		if n.beingWritten() && n.work.Held == "" && n.work.Failure == "" && n.work.Recovery == entry.Recovery_UNRECOVERABLE {
+		goesOn := func(h *handle) bool { return h.Wrote && (h.released.IsZero() || !n.work.Synced) }
+		if slices.ContainsFunc(n.handles, goesOn) && n.work.Held == "" && n.work.Failure == "" && n.work.Recovery == entry.Recovery_UNRECOVERABLE {
 			n.work.Hold(held.Spanned.Reason)
 			c.saveWork(n)
 		}

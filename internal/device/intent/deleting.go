@@ -68,7 +68,7 @@ func (j *Judge) noteConsumed(p Process, e tree.File, n Inode) {
 	for output := range j.core.Drafts() {
 		isOwn := func(h *Handle) bool {
 			isAwaited := anyOf(j.core.Awaited(), func(other *Handle) bool { return other == h })
-			return h.Use != nil && (isAwaited || j.isAtWorkOn(h))
+			return h.Use != nil && (isAwaited || j.isAtWorkOn(p, h))
 		}
 		if w := output.Draft(); output == n || w.Opener != p && !slices.Contains(w.writers, p) || !anyOf(output.Handles(), isOwn) || !j.mayLeave(output) {
 			continue
@@ -80,9 +80,10 @@ func (j *Judge) noteConsumed(p Process, e tree.File, n Inode) {
 }
 
 // isAtWorkOn leaves out an open file that its program only keeps beside its outputs, such as a list of them.
-func (j *Judge) isAtWorkOn(h *Handle) bool {
-	latest, _ := j.lastOutputs.Peek(h.Opener)
-	return h.Use.opened >= latest && h.Flags&os.O_APPEND == 0 && j.mayProveUnfinished(h.Inode) && h.Use.FollowsItsInput(j.describeSave(h))
+func (j *Judge) isAtWorkOn(p Process, h *Handle) bool {
+	own, _ := j.lastOutputs.Peek(p)
+	openers, _ := j.lastOutputs.Peek(h.Opener)
+	return h.Use.opened >= max(own, openers) && h.Flags&os.O_APPEND == 0 && j.mayProveUnfinished(h.Inode) && h.Use.FollowsItsInput(j.describeSave(h))
 }
 
 // keepConsumed runs as soon as a handle has been judged, since the deletions may not have left yet.
