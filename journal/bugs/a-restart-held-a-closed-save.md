@@ -8,4 +8,4 @@
 
 **Fix.** A synced draft whose handles have all been released is left to recovery, as after a crash. One that is not synced is still held, since recovery would take it for torn.
 
-**Test.** `TestARestartHoldsNoSaveThatWasFsyncedAndClosed`.
+**Test.** `runbooks/restart-holds-a-save-that-was-fsynced-and-closed`. A test on the rig passed without the fix, so it was dropped.
