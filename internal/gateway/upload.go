@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"sync"
 	"time"
@@ -27,8 +28,9 @@ func (s *Server) missing(ctx context.Context, c *session, request *wire.MissingR
 	if err != nil {
 		return nil, err
 	}
-	if err := s.admitBlocks(ctx, folder, slices.Concat(hashes, wire.SplitHashes(request.Later)), slices.Concat(lengths, request.LaterLengths)); err != nil {
-		return nil, err
+	refusal := s.admitBlocks(ctx, folder, slices.Concat(hashes, wire.SplitHashes(request.Later)), slices.Concat(lengths, request.LaterLengths))
+	if refusal != nil && !errors.Is(refusal, blockclient.ErrInReserve) { // The reserve stops only what is missing.
+		return nil, refusal
 	}
 	var e evidence
 	job := &storing{folder: folder, epoch: sh.epoch.Load(), lengths: make(map[wire.Hash]int, len(hashes))}
@@ -40,6 +42,9 @@ func (s *Server) missing(ctx context.Context, c *session, request *wire.MissingR
 	found, err := s.confirm(ctx, c.device, job, e)
 	if err != nil {
 		return nil, err
+	}
+	if len(found.missing) > 0 && refusal != nil {
+		return nil, refusal
 	}
 	if len(found.unread) > 0 {
 		return nil, overloaded(retryPause, "the block servers have %d more of the file's blocks to read again", len(found.unread))

@@ -8,7 +8,7 @@
 
 **Fix.** The copy asks for room first. Without it the body is linked into quarantine, and its entry lets go of it, so that no revision is applied over the item.
 
-**Tried, and left.** A file that shares its bytes with another name still waits for room, without writing.
+A file that shares its bytes with another name was [mended later](a-stalled-folder-hung-its-lookups.md).
 
 **Cost.** Such a file is downloaded whole again.
 

@@ -1,9 +1,11 @@
-# A stalled folder hung its lookups
+# A snapshot that could not be applied hung its folder's lookups
 
-**Found by** the full test run, in which a script of `issues/device-stalls` sat in `stat` for over an hour.
+**Found by** a tester, a model, as a crowded device that never synced after a restore. The full test run then found its script in `stat` for over an hour.
 
-**Cause.** Its stack was in `awaitNames`, which waits without end while a folder is being changed out of order. That this condition held is from reading.
+**Cause.** A file that a restore had lost had to be in quarantine before the snapshot went on. With no room for a copy, and a second name on its body, that failed at every try. Each try counted as progress, and since `6f473b65` lookups wait while a snapshot progresses.
 
-**Fix.** That wait ends after a minute. The stall itself is still open, and past the minute a program can see the folder out of order.
+**Fix.** No trouble with quarantine fails a snapshot: the save becomes a remembered errand, which keeps its body and tries until it is there. An errand with no room for a copy links the body once only errands use it. A try that failed is no progress. A lookup's wait still ends after a minute.
 
-**Test.** That script, which stays marked. With the fix it reaches its verdict, in 187 s: each lookup there still takes the whole minute.
+**Cost.** While another name has those bytes and no copy fits, `status` says so and `vouch wait` waits. Everything else syncs.
+
+**Test.** `TestLostWorkWithTwoNamesKeepsNoCrowdedDeviceFromItsSnapshot`, and `conceded/crowded-device-stalls-after-a-restore-on-a-linked-file`.

@@ -1,7 +1,12 @@
-# Crash fails a reader after a colleagues touch
+# A restart failed open files whose bytes had not changed
 
-- **Case:** A colleague touches a file that a program has open to read. After a crash of the client that reader gets EIO, though the bytes never changed.
-- **Found by:** A tester (a model), on the real programs. It repeats, and passes without its trigger.
-- **Cause,** from reading: `Revive` (device/tether/ledger/revive_linux.go) compares a stamp that holds the ctime. The ledger hears of a new one only at a `stat`, an open or an orderly stop.
-- **Fix:** Open. None has been tried.
-- **Marked test:** `issues/client-restarts/crash-fails-a-reader-after-a-colleagues-touch`.
+**Found by** a tester, a model.
+
+| How it showed | Cause | Fix | Test |
+|---|---|---|---|
+| After a colleague's `touch` and a crash, a reader got EIO. | The ledger knew a node by its ctime, which moves without the kernel being told | It goes by when the bytes were saved or came. A stamp of the sixth release still matches | `transfers/crash-fails-a-reader-after-a-colleagues-touch` |
+| After `cp -al` and `rm -r` of the copy, a handover failed the originals' programs | The ledger has one name for a node, and kept the removed one | It gets a living name at an unlink, and for each open file at a handover | `client/handover-fails-a-file-that-once-had-a-link` |
+
+**Cost.** Each unlink looks its name up once more.
+
+**Still open.** A volume of one file outlasts a restart, which it did not in the sixth release. But a colleague's save ends it, as `contracts/colleagues-save-breaks-a-volume-of-one-file` shows. It gives the name a new inode, and the kernel cannot move a mount to that.

@@ -1,7 +1,13 @@
-# Edit that cannot be moved fills the disk
+# An edit that could not be moved filled the disk
 
-- **Case:** A laptop with a crowded disk appends 72 MiB to a file of 96, in pages that have the sum of a page of zeros. Nothing fails. The disk has 230 MiB, so a save of 5 MiB must still fit, and both must reach the colleague.
-- **Found by:** A tester (a model), on the real programs. It repeats, and passes without its trigger.
-- **Cause,** from reading: `moveStep` admits the Apply counting on freed pages, and `wouldBeMissed` frees none.
-- **Fix:** Open. None has been tried.
-- **Marked test:** `issues/refused-for-room/edit-that-cannot-be-moved-fills-the-disk`.
+**Found by** a tester, a model.
+
+**How it showed.** A crowded laptop appended 72 MiB in pages that have the sum of a page of zeros. The disk filled, and the next save failed.
+
+**Cause.** The edit was admitted as a move, which frees its pages as it goes. Such pages are never freed, since their loss would not show.
+
+**Fix.** What a move would keep has to fit, as a copy has. Otherwise the save is sent and read as usual, and is put into its file once there is room.
+
+**Cost.** On a crowded disk only, runs with such a sum are read once more at each try.
+
+**Test.** `transfers/edit-that-cannot-be-moved-fills-the-disk`.

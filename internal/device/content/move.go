@@ -29,12 +29,33 @@ func (v *Version) moveStep(b *body) (int64, error) {
 	switch room := RoomOn(s.cfg.Disk); {
 	case bytes <= room.Spare(), bytes <= min(blockSize, room.Free/2):
 		return 0, nil
+	case !v.state.Applied && v.keepsMoreThan(max(room.Spare(), min(blockSize, room.Free/2))):
+		return 0, fmt.Errorf("%d bytes are needed and %d can be spared: %w", bytes, max(0, room.Spare()), syscall.ENOSPC)
 	case !v.followsUnsettled(b):
 		return min(blockSize, max(leastStep, pageCeiling(room.Free/4))), nil
 	case bytes <= blockSize:
 		return 0, fmt.Errorf("%d bytes are needed and %d are free: %w", bytes, room.Free, syscall.ENOSPC)
 	}
 	return 0, s.checkFits(bytes)
+}
+
+// keepsMoreThan reports whether a move would leave more than so many bytes in two places. It needs v.mu.
+func (v *Version) keepsMoreThan(bytes int64) bool {
+	layout, gap := v.state.Current, record.Sum(zeroPage[:])
+	for run := range layout.Runs(0, layout.Size) {
+		for page := run.Offset / pageSize; run.Source >= record.SideA && page*pageSize < run.End; page++ {
+			if _, sum := layout.Page(page); sum != gap {
+				continue
+			} else if !v.wouldBeMissed(run) {
+				bytes -= run.End - run.Offset
+			}
+			break
+		}
+		if bytes < 0 {
+			return true
+		}
+	}
+	return false
 }
 
 func (v *Version) followsUnsettled(b *body) bool {
@@ -80,7 +101,7 @@ func (m *mover) free() error {
 		return err
 	}
 	for _, run := range m.copied {
-		if side, err := m.v.side(run.Source).open(0); err == nil && m.wouldBeMissed(run) {
+		if side, err := m.v.side(run.Source).open(0); err == nil && m.v.wouldBeMissed(run) {
 			_ = side.PunchHole(run.Offset, run.End-run.Offset) // Tidy frees it otherwise.
 		}
 	}
@@ -89,10 +110,10 @@ func (m *mover) free() error {
 }
 
 // wouldBeMissed reports whether readWritten can tell that a run has been freed.
-func (m *mover) wouldBeMissed(run record.Run) bool {
-	data, giveBack := m.v.store.borrow(int(run.End - run.Offset))
+func (v *Version) wouldBeMissed(run record.Run) bool {
+	data, giveBack := v.store.borrow(int(run.End - run.Offset))
 	defer giveBack()
-	n, err := m.v.side(run.Source).read(data, run.Offset)
+	n, err := v.side(run.Source).read(data, run.Offset)
 	return err == nil && !anyPage(data[:n], sumsAsGap)
 }
 

@@ -19,6 +19,8 @@ type File struct {
 	Size     int64
 	Open     bool
 	Writable bool // Somebody has it open for writing.
+	// WriteOnly says that no writer can read it, so none is a database's program.
+	WriteOnly bool
 
 	Inode   uint64
 	Foreign bool // Its bytes are another device's revision.
@@ -117,7 +119,7 @@ func (d Directory) IsDatabase(name string) bool {
 // Once other bytes have that name, the two sets would share them.
 func (f *File) IsTiedToName() bool {
 	start, readable := f.start()
-	mayBeSQLite := isSQLite(start) || !readable && MayBeOne(uint64(f.Size)) // Its header may have yet to be fetched.
+	mayBeSQLite := isSQLite(start) || !readable && !f.WriteOnly && MayBeOne(uint64(f.Size)) // Its header may have yet to be fetched.
 	return f.Writable && mayBeSQLite || usesLog(start)
 }
 

@@ -5,7 +5,9 @@ package errand
 
 import (
 	"context"
+	"errors"
 	"slices"
+	"syscall"
 
 	"vouch/internal/clock"
 	"vouch/internal/device/content"
@@ -37,6 +39,7 @@ type List struct {
 	Index      *index.Index
 	Table      tree.Table
 	Quarantine *quarantine.Store
+	Sharers    func(body uint64) uint64 // As in package bodies.
 	History    func(context.Context, *wire.HistoryRequest) (*wire.HistoryReply, error)
 
 	waiting      []*Errand
@@ -164,10 +167,26 @@ func (l *List) run(job *Errand) (err error) {
 	case job.IfDamaged:
 		err = job.Version.SetAsideIfDamaged(context.WithoutCancel(l.Core.LocalContext()), job.Reason)
 	case job.Version != nil:
-		_, err = job.Version.SetAside(job.Reason)
+		if _, err = job.Version.SetAside(job.Reason); errors.Is(err, syscall.ENOSPC) && l.hasBodyToItself(job) {
+			_, err = job.Version.LinkAside(job.Reason)
+		}
 	}
 	if err == nil && job.Version != nil {
 		job.Version.Close()
 	}
 	return err
+}
+
+// hasBodyToItself reports a save whose body only errands use, so that nothing will write to it. The core is not locked.
+func (l *List) hasBodyToItself(job *Errand) (has bool) {
+	body, errands := uint64(job.Version.Manifest().Body), uint64(0)
+	l.Core.Locked(func() {
+		for _, other := range l.waiting {
+			if other.Saved.GetBody() == body {
+				errands++
+			}
+		}
+		has = job.Saved.GetBody() == body && !job.Saved.Fresh && l.Sharers(body) <= errands
+	})
+	return has
 }

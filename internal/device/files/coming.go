@@ -151,7 +151,7 @@ func (c *Core) leaveOnDemand(e *file) {
 // openShown is openBytes for a program's open. The core is unlocked meanwhile if the bytes are still coming.
 func (c *Core) openShown(n *node) error {
 	err := c.openBytes(n)
-	if saved := c.savedOf(n); err == nil && saved.GetPartial() && n.openForWriting() && c.Connected() && database.MayBeOne(saved.Content.GetSize()) {
+	if saved := c.savedOf(n); err == nil && saved.GetPartial() && n.openForUpdate() && c.Connected() && database.MayBeOne(saved.Content.GetSize()) {
 		_ = c.fetchStart(n) // Without its header it is taken for a database.
 	}
 	if err != nil || n.work != nil || n.version == nil || !c.savedOf(n).GetComing() {

@@ -17,11 +17,16 @@ func ask[T any](c *Core, f *folder, place *wire.Place, question func(database.Di
 
 func (v view) UseOf(k tree.Key) (use journals.Use) {
 	if n := v.c.byEntry[ownKey(k)]; n != nil {
-		if use.Open, use.Writable, use.Header = len(n.handles) > 0, n.openForWriting(), n.header; n.work != nil {
+		if use.Open, use.Writable, use.Updated, use.Header = len(n.handles) > 0, n.openForWriting(), n.openForUpdate(), n.header; n.work != nil {
 			use.Draft = n.work.draft
 		}
 	}
 	return use
+}
+
+// openForUpdate reports a file that is open as a database's programs open one, to read and write.
+func (n *node) openForUpdate() bool {
+	return slices.ContainsFunc(n.handles, func(h *handle) bool { return h.Access() == os.O_RDWR })
 }
 
 func (c *Core) inUse(e *file) bool { return c.journals.InUse(e.view()) }

@@ -9,7 +9,8 @@ import (
 )
 
 func (c *Core) newErrands() *errand.List {
-	return &errand.List{Core: view{c}, Index: c.index, Table: tree.Table(asideTable), Quarantine: c.quarantine, History: c.cfg.Remote.History}
+	sharers := func(body uint64) uint64 { return c.bodies.Sharers(body) }
+	return &errand.List{Core: view{c}, Index: c.index, Table: tree.Table(asideTable), Quarantine: c.quarantine, Sharers: sharers, History: c.cfg.Remote.History}
 }
 
 // quarantineSaved keeps a save that is about to leave the folder. Its bytes are not freed until they are copied.

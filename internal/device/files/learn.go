@@ -153,9 +153,10 @@ func (c *Core) LearnSnapshot(id uint64, pages func(page []byte) (*wire.SnapshotR
 		}
 	}
 	take := func(revisions []*wire.Revision, err error) error {
-		if c.rebuilder.NoteProgress(); err != nil {
+		if err != nil {
 			return err
 		}
+		c.rebuilder.NoteProgress()
 		inChunks(c, revisions, func(revision *wire.Revision) {
 			if e := c.get(key{f, revision.File}); e == nil || !e.Alive() || revision.Deleted || !restores.SameRevision(e.Remote, revision) {
 				c.takeRemote(f, revision)

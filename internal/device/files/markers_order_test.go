@@ -192,3 +192,19 @@ func TestASaveThroughAnyNameKeepsItsHistoryThoughALogIsWrittenMeanwhile(t *testi
 		})
 	}
 }
+
+func TestAFileOnDemandThatIsOpenOnlyToWriteNeedsNoHeader(t *testing.T) {
+	inBubble(t, func(t *testing.T, s *servers) {
+		a, b := s.join("a"), s.join("b")
+		b.write("frames", noise(1, 8<<20))
+		settle(b, a)
+		_, err := a.Evict("shared/frames", nil)
+		require.NoError(t, err)
+		fetched := a.fetched.Load()
+		defer a.as(newEditor()).open("frames", os.O_WRONLY).close()
+		require.Equal(t, fetched, a.fetched.Load())
+		b.write("frames", "take 2")
+		settle(b, a)
+		require.Equal(t, tree{"frames": "take 2"}, brief(a.tree()))
+	})
+}

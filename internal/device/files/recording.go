@@ -98,12 +98,20 @@ func (c *Core) syncIndex() error {
 }
 
 // Refusal returns the error for a change that only the index would hold, while that
-// cannot be written, or zero. A full disk still takes deletions, which are what ends that.
+// cannot be written or the queue has no memory left, or zero. Lack of room refuses no deletion, which is what ends it.
 func (c *Core) Refusal(deletes bool) syscall.Errno {
-	if errno := syscall.Errno(c.refusal.Load()); errno == 0 || errno == syscall.ENOSPC && deletes {
+	if !deletes && c.isQueueFull() {
+		return syscall.ENOSPC
+	} else if errno := syscall.Errno(c.refusal.Load()); errno == 0 || errno == syscall.ENOSPC && deletes {
 		return 0
 	}
 	return rounds.ErrnoOf(c.index.Sync()) // The next round may be a second away, and the disk well again.
+}
+
+func (c *Core) isQueueFull() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.admitSave() != nil
 }
 
 func (c *Core) setHalted(halted bool) {

@@ -43,6 +43,12 @@ func (v forRestores) OpenCopy(k tree.Key, saved *entry.Stored) (*content.Version
 	return version, !saved.Fresh && v.file(k).Draft == nil && v.c.bodies.Sharers(saved.Body) == 0, err
 }
 
+func (v forRestores) QuarantineLater(k tree.Key, saved *entry.Stored, reason string) error {
+	version, err := v.c.openStored(v.file(k), saved)
+	v.c.quarantineStored(ownFolder(k.Folder), version, saved, &entry.Aside{Path: v.c.path(v.file(k)), Reason: reason})
+	return err
+}
+
 func (v forRestores) SetHeld(f *tree.Folder, held bool) {
 	queue := ownFolder(f).queue
 	if queue.Held && !held {

@@ -18,6 +18,20 @@ func (c *Core) NodeAt(directory Node, name string) (Attr, bool) {
 	return Attr{}, false
 }
 
+// NameOf returns one of the names that a node has now in a directory that the kernel knows, if any.
+func (c *Core) NameOf(number Node) (directory Node, name string) {
+	c.mu.Lock()
+	defer c.unlock()
+	if n := c.byNumber[number]; n != nil {
+		for _, e := range c.entriesOf(n) {
+			if parent := c.byEntry[key{e.folder, e.Place.GetDirectory()}]; parent != nil && parent.lookups > 0 {
+				return parent.id, string(e.Place.Name)
+			}
+		}
+	}
+	return 0, ""
+}
+
 // HoldOpenDrafts keeps the next start from taking them for torn, since their programs go on writing. Databases recover as ever.
 func (c *Core) HoldOpenDrafts() {
 	c.mu.Lock()
@@ -32,7 +46,7 @@ func (c *Core) HoldOpenDrafts() {
 }
 
 // Revive gives the node at a name the number that an earlier client gave it, if it is the same.
-func (c *Core) Revive(number, directory Node, name string, lookups uint64, isSame func(now vfs.Stamp, hasDraft bool) bool) bool {
+func (c *Core) Revive(number, directory Node, name string, lookups uint64, isSame func(now Attr, hasDraft bool) bool) bool {
 	c.mu.Lock()
 	defer c.unlock()
 	e, _ := c.child(directory, name)
@@ -44,7 +58,7 @@ func (c *Core) Revive(number, directory Node, name string, lookups uint64, isSam
 	}
 	n := c.nodeOf(e)
 	defer c.letGo(n)
-	if n.lookups > 0 || !isSame(c.attrOf(n).Stamp(), n.work != nil) {
+	if n.lookups > 0 || !isSame(c.attrOf(n), n.work != nil) {
 		return false
 	}
 	delete(c.byNumber, n.id)

@@ -299,3 +299,44 @@ func TestAnIndexFromABackupIsFoundOutThoughTheDiskWasFull(t *testing.T) {
 		require.NotEqual(t, "old", text)
 	})
 }
+
+func TestLostWorkWithTwoNamesKeepsNoCrowdedDeviceFromItsSnapshot(t *testing.T) {
+	for _, keepsLink := range []bool{true, false} {
+		inBubble(t, func(t *testing.T, s *servers) {
+			a, b, gone := s.join("a"), s.join("b"), s.join("gone")
+			r, lost := b.rig(), noise(1, 3*wire.BlockSize)
+			settle(a, b)
+			a.disconnect()
+			restore := s.backUp()
+			gone.write("large", lost)
+			settle(gone, b)
+			gone.disconnect()
+			require.NoError(t, b.tryLink("large", "link"))
+			b.wait()
+			time.Sleep(time.Minute)
+			b.disconnect()
+			restore()
+			a.connect()
+			a.write("note", "wednesday")
+			r.free.Store(2 * wire.BlockSize)
+			b.connect()
+			time.Sleep(time.Minute)
+			require.Equal(t, []string{"link", "note"}, slices.Sorted(slices.Values(b.names(""))))
+			if keepsLink {
+				b.stop()
+				b.start()
+				b.connect()
+				b.open("link", os.O_WRONLY).write("edited").close()
+				time.Sleep(time.Minute)
+			} else {
+				b.remove("link")
+				b.wait()
+			}
+			r.free.Store(150 * megabyte)
+			time.Sleep(2 * time.Minute)
+			requireSame(a, b)
+			require.Equal(t, brief(tree{"large": lost}), brief(b.keptAside()))
+			require.NoError(t, b.Audit())
+		})
+	}
+}

@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"vouch/internal/device/entry"
-	"vouch/internal/device/restores"
 	"vouch/internal/device/space"
 	"vouch/internal/device/tree"
 	"vouch/internal/wire"
@@ -67,12 +66,14 @@ func (v forSpace) SetKeep(k tree.Key, keep entry.Keep) {
 	v.c.save(e)
 }
 
+func (v forSpace) LeaveOnDemand(k tree.Key) {
+	v.ForgetFailure(k)
+	v.file(k).Saved.Coming = false
+	v.c.save(v.file(k))
+}
+
 func (v forSpace) Lacking(folder uint64, blocks []wire.Hash) ([]wire.Hash, error) {
-	reply, err := v.c.cfg.Remote.Heads(v.c.ctx, &wire.HeadsRequest{Folders: []uint64{folder}, Blocks: wire.JoinHashes(blocks), Reread: true})
-	if err != nil {
-		return nil, restores.ErrUnconfirmed
-	}
-	return wire.SplitHashes(reply.Lacking), nil
+	return v.c.restores.Lacking(folder, blocks)
 }
 
 func (v forSpace) DropBytes(k tree.Key, bytes int64) {

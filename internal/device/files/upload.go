@@ -135,6 +135,7 @@ func (c *Core) takeEarlyUpload() *outbox.Upload {
 			if n.work.draft == hashed.draft && n.folder.queue.MayUploadEarly() && c.entryOf(n) != nil {
 				k := c.entryOf(n).key
 				read := func(ctx context.Context, block outbox.Block) ([]byte, error) {
+					c.space.NoteSent() // Its turn has come, so an earlier block has left.
 					return hashed.draft.ReadBlock(ctx, block.Index, block.Hash)
 				}
 				next := &outbox.Upload{

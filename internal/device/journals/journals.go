@@ -25,6 +25,7 @@ type Core interface {
 // Use is how programs have a file just now.
 type Use struct {
 	Open, Writable bool
+	Updated        bool           // One open may both read and write.
 	Draft          *content.Draft // Nil if it has none.
 	Header         []byte         // Its first bytes, if an open has fetched them. They may not have been kept on the disk.
 }
@@ -80,7 +81,7 @@ func (d *neighbours) file(name string) *database.File {
 			return n, err
 		}),
 		Size: int64(e.Saved.GetContent().GetSize()), Inode: e.Ino(), Foreign: e.Saved.GetForeign(), JournalOf: e.JournalOf,
-		Sent: e.Agreed != nil && !e.Vacated() && e.Unsent == nil && e.Draft == nil, Open: use.Open, Writable: use.Writable,
+		Sent: e.Agreed != nil && !e.Vacated() && e.Unsent == nil && e.Draft == nil, Open: use.Open, Writable: use.Writable, WriteOnly: !use.Updated,
 	}
 	if use.Draft != nil {
 		f.Size, f.Foreign = use.Draft.Size(), false

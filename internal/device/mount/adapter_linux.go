@@ -214,6 +214,9 @@ func (a *adapter) Link(_ <-chan struct{}, in *fuse.LinkIn, name string, out *fus
 
 func (a *adapter) Unlink(_ <-chan struct{}, in *fuse.InHeader, name string) fuse.Status {
 	defer a.notices.changed(in.NodeId, name)
+	if attr, _ := a.core.NodeAt(nodeOf(in.NodeId), name); attr.Links > 1 {
+		defer a.noteName(attr.Node)
+	}
 	return status(a.core.Unlink(a.processes.Owner(in.Pid), nodeOf(in.NodeId), name))
 }
 
@@ -247,6 +250,13 @@ func (a *adapter) Rename(_ <-chan struct{}, in *fuse.RenameIn, from, to string) 
 func (a *adapter) noteMove(directory vfs.Node, name string) {
 	if attr, found := a.core.NodeAt(directory, name); found {
 		a.known.Found(directory, name, attr, 0)
+	}
+}
+
+// noteName gives the ledger, which has one name for each node, one that still leads there.
+func (a *adapter) noteName(node vfs.Node) {
+	if directory, name := a.core.NameOf(node); name != "" {
+		a.noteMove(directory, name)
 	}
 }
 

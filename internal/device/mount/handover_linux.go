@@ -137,6 +137,7 @@ func (m *Mount) letGo(patience time.Duration) error {
 		for _, f := range m.known.Files() {
 			if attr, err := m.core.GetAttr(f.Node); err == nil {
 				m.known.Shown(attr)
+				m.loop.adapter.noteName(f.Node)
 			}
 		}
 		if m.loop.adapter.minorVersion.Load() < tether.ResendingVersion {

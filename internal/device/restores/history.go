@@ -97,3 +97,12 @@ func NoteFork(f *tree.Folder, revision *wire.Revision) {
 		f.Forks = append(f.Forks, &wire.Fork{Id: revision.Fork, Seq: revision.Seq - 1})
 	}
 }
+
+// Lacking returns those of some blocks that the servers cannot read. The core is not locked.
+func (k *Keeper) Lacking(folder uint64, blocks []wire.Hash) ([]wire.Hash, error) {
+	reply, err := k.cfg.Remote.Heads(k.core.Context(), &wire.HeadsRequest{Folders: []uint64{folder}, Blocks: wire.JoinHashes(blocks), Reread: true})
+	if err != nil {
+		return nil, ErrUnconfirmed
+	}
+	return wire.SplitHashes(reply.Lacking), nil
+}

@@ -81,7 +81,7 @@ func revisionOf(id []byte, c *wire.Content) safe.Revision {
 	return safe.Revision{ID: string(id), Content: string(c.GetHashes()) + string(c.GetLinkTarget())}
 }
 
-// rescue takes those revisions that would replace content which the servers have lost, each once that is in quarantine.
+// rescue takes those revisions that would replace content which the servers have lost, each once that is in quarantine, or bound for it.
 func (c *Crossing) rescue(revisions []*wire.Revision) error {
 	var stakes []*stake
 	tree.InChunks(c.core, revisions, func(revision *wire.Revision) {
@@ -118,9 +118,13 @@ func (c *Crossing) keep(s *stake) (err error) {
 	var version *content.Version
 	var isAlone bool
 	k := c.Folder.Key(s.revision.File)
+	isAtStake := func() bool {
+		e := c.core.Get(k)
+		return e.Exists() && entry.SameContent(atStake(e).GetContent(), s.content)
+	}
 	c.core.Locked(func() {
 		switch e := c.core.Get(k); {
-		case !e.Exists() || !entry.SameContent(atStake(e).GetContent(), s.content): // It has been saved or deleted here since.
+		case !isAtStake(): // It has been saved or deleted here since.
 		case e.Kind == wire.Kind_SYMLINK:
 			c.core.Notify(c.core.Path(e), lostRevision+". It was a link to "+string(s.content.LinkTarget))
 		case atStake(e).Partial && c.cfg.Store.BytesOnDisk(e.Saved.Body) == 0:
@@ -137,8 +141,13 @@ func (c *Crossing) keep(s *stake) (err error) {
 		}
 		version.Close()
 	}
-	if err == nil { // At once, so that a snapshot which is taken again keeps no second copy.
-		c.core.Locked(func() { c.core.Replace(c.Folder, s.revision) })
-	}
+	c.core.Locked(func() {
+		if err != nil && isAtStake() { // No trouble with quarantine keeps a folder from its snapshot.
+			err = c.core.QuarantineLater(k, atStake(c.core.Get(k)), RescuedReason)
+		}
+		if err == nil { // At once, so that a snapshot which is taken again keeps no second copy.
+			c.core.Replace(c.Folder, s.revision)
+		}
+	})
 	return err
 }

@@ -36,6 +36,8 @@ type Core interface {
 	SetHeld(*tree.Folder, bool)
 	// GiveUpBody leaves an entry without the bytes that quarantine now has, so that no revision is applied over them.
 	GiveUpBody(k tree.Key, body uint64)
+	// QuarantineLater keeps one of an entry's saves on the disk until an errand has put it there.
+	QuarantineLater(k tree.Key, saved *entry.Stored, reason string) error
 	// Replace puts a revision in the remote tree, in the stead of content that the servers have lost.
 	Replace(*tree.Folder, *wire.Revision)
 	// SendFirst puts a plan ahead of the queue. worked are the files that it was made for.

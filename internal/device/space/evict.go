@@ -75,6 +75,11 @@ func (s *Keeper) evictable(e tree.File) bool {
 		!e.OnlyCopy && !s.core.NeedsBytes(e) && !s.keepsBytes(e)
 }
 
+// isOutdated reports a file that keeps an earlier revision whole, while the download of the one that it shows has failed.
+func (s *Keeper) isOutdated(e tree.File) bool {
+	return e.IsComing() && e.LastWhole() != nil && !s.core.Downloading(e.Key).Wanted && s.KeepOf(e) != entry.Keep_PINNED
+}
+
 // keepsBytes reports whether a pin or a lock forbids eviction. Either keeps only a file that is whole or whose rest fits,
 // since reading any other would fill the disk for good.
 func (s *Keeper) keepsBytes(e tree.File) bool {

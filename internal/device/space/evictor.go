@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"vouch/internal/device/content"
+	"vouch/internal/device/entry"
 	"vouch/internal/device/outbox"
 	"vouch/internal/device/streak"
 	"vouch/internal/device/tree"
@@ -119,6 +120,8 @@ type victim struct {
 	tree.Key
 	lastUse int64
 	isUsed  bool // It was opened in this run, or saved here.
+	// isOutdated says that what is to go is its earlier revision.
+	isOutdated bool
 }
 
 func (s *Keeper) victimOf(e tree.File) victim {
@@ -126,7 +129,7 @@ func (s *Keeper) victimOf(e tree.File) victim {
 		return victim{Key: e.Key, lastUse: math.MinInt64} // It can never fit, so nothing else should make way for it.
 	}
 	opened := s.lastUse[e.Key]
-	return victim{e.Key, cmp.Or(opened, min(s.clock().UnixNano(), e.Saved.Attributes.GetMtimeNs())), opened != 0 || !e.Saved.Foreign}
+	return victim{Key: e.Key, lastUse: cmp.Or(opened, min(s.clock().UnixNano(), e.Saved.Attributes.GetMtimeNs())), isUsed: opened != 0 || !e.Saved.Foreign}
 }
 
 func byLastUse(a, b victim) int { return cmp.Compare(a.lastUse, b.lastUse) }
@@ -207,15 +210,25 @@ func (s *Keeper) evictInTurn(victims []victim, over excess) (_ excess, answered 
 				return
 			}
 			passed[v.Key] = true
-			if s.evictable(e) && there.covers(e) && (e.Saved.Partial || s.lastUse[v.Key] <= max(v.lastUse, 0) || v.lastUse == math.MinInt64) {
-				over = excess{over.bytes - s.evict(e), over.files - 1}
-				s.NoteStarved()
-				s.tooLittle = s.worthAWalk()
+			switch {
+			case !s.evictable(e):
+				return
+			case v.isOutdated && s.isOutdated(e) && there.has(e):
+				over.bytes -= entry.StoredBytes(e.Entry)
+				s.core.LeaveOnDemand(e.Key)
+			case there.covers(e) && (e.Saved.Partial || s.lastUse[v.Key] <= max(v.lastUse, 0) || v.lastUse == math.MinInt64):
+				over.bytes -= s.evict(e)
+			default:
+				return
 			}
+			over.files--
+			s.NoteStarved()
+			s.tooLittle = s.worthAWalk()
 		})
 		victims = victims[len(keys):]
 	}
-	s.oldest = slices.DeleteFunc(s.oldest, func(v victim) bool { return passed[v.Key] })
+	isSpent := answered && over.remains() // What is left of the list cannot go, and must not put off the next walk.
+	s.oldest = slices.DeleteFunc(s.oldest, func(v victim) bool { return isSpent || passed[v.Key] })
 	return over, answered
 }
 
@@ -239,8 +252,10 @@ func (s *Keeper) findOldest() (complete bool) {
 	var all []victim
 	for _, f := range tree.AllFolders(s.core) {
 		s.core.Each(f, func(e tree.File) {
-			if !e.Saved.GetPartial() && s.evictable(e) {
-				all = append(all, s.victimOf(e))
+			if (!e.Saved.GetPartial() || s.isOutdated(e)) && s.evictable(e) {
+				v := s.victimOf(e)
+				v.isOutdated = e.Saved.Partial
+				all = append(all, v)
 			}
 		})
 	}

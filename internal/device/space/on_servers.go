@@ -35,14 +35,18 @@ type onServers struct {
 }
 
 func (o onServers) covers(e tree.File) bool {
-	return e.Saved.Partial || o.contents[e.Key] != nil && entry.SameContent(o.contents[e.Key], e.Saved.Content)
+	return e.Saved.Partial || o.has(e)
+}
+
+func (o onServers) has(e tree.File) bool {
+	return o.contents[e.Key] != nil && entry.SameContent(o.contents[e.Key], e.Saved.Content)
 }
 
 // findOnServers runs with the core unlocked.
 func (s *Keeper) findOnServers(keys []tree.Key) (onServers, error) {
 	there, wanted := onServers{contents: map[tree.Key]*wire.Content{}}, map[uint64]map[wire.Hash][]tree.Key{}
 	tree.InChunks(s.core, keys, func(k tree.Key) {
-		if e := s.core.Get(k); s.evictable(e) && !e.Saved.Partial {
+		if e := s.core.Get(k); s.evictable(e) && (!e.Saved.Partial || s.isOutdated(e)) {
 			there.contents[k] = e.Saved.Content
 		}
 	})

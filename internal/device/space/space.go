@@ -53,6 +53,8 @@ type Core interface {
 	SetKeep(tree.Key, entry.Keep)
 	// DropBytes evicts a file that has this many here.
 	DropBytes(k tree.Key, bytes int64)
+	// LeaveOnDemand gives up a file's download, and the earlier revision that it keeps meanwhile.
+	LeaveOnDemand(tree.Key)
 
 	// With it unlocked:
 

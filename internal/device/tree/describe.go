@@ -1,6 +1,7 @@
 package tree
 
 import (
+	"cmp"
 	"io/fs"
 	"time"
 
@@ -28,7 +29,7 @@ func Describe(kind wire.Kind, saved *entry.Stored, ctime int64) vfs.Attr {
 // DescribeEntry describes its last save.
 func DescribeEntry(e File) vfs.Attr {
 	attr := Describe(e.Kind, e.Saved, e.Ctime())
-	attr.Inode = e.Ino()
+	attr.Inode, attr.SinceNs = e.Ino(), cmp.Or(e.Saved.GetCtimeNs(), e.Saved.GetArrivedNs())
 	if e.TouchedNs != 0 {
 		attr.Mtime = time.Unix(0, e.TouchedNs)
 	}

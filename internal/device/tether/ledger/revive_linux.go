@@ -36,9 +36,9 @@ func Revive(core vfs.Heir, names []Name, files []File, seamless bool) (lost map[
 		if _, tried := lives[node]; !tried && byNode[node] != nil {
 			n := byNode[node]
 			lives[node] = false // Records of different ages can make a circle.
-			lives[node] = revive(n.Directory) && core.Revive(node, n.Directory, n.Name, n.Lookups, func(now vfs.Stamp, hasDraft bool) bool {
+			lives[node] = revive(n.Directory) && core.Revive(node, n.Directory, n.Name, n.Lookups, func(now vfs.Attr, hasDraft bool) bool {
 				// A draft's change time is not stored. Only a crash can have taken writes from it.
-				return now.Inode == n.Stamp.Inode && (n.IsDir || now == n.Stamp || hasDraft && seamless && now.Size == n.Stamp.Size)
+				return now.Inode == n.Stamp.Inode && (n.IsDir || now.Bears(n.Stamp) || hasDraft && seamless && now.Size == n.Stamp.Size)
 			})
 		}
 		return lives[node]

@@ -1,0 +1,11 @@
+# Queued renames outgrew the client's memory
+
+**Found by** a tester, a model, who renamed files offline until the client passed its container's limit.
+
+**Cause.** Only a new draft asked whether the queue had memory left.
+
+**Fix.** Every change of names or attributes asks, where it asks whether the index can be written. Deletions go on: they are bounded by the files that exist.
+
+**Cost.** Each such call takes the core's lock once more.
+
+**Test.** `conceded/queued-renames-outgrow-the-memory`.
