@@ -38,8 +38,7 @@ A held draft counts as a save if it is held only for what it was made from, or i
 | A purge, `quarantine drop` | A person's order, [by id](quarantine-knew-folders-by-name.md) |
 | Deleting or ignoring a file that has never left | A person's order. So go the steps of a temporary file that is renamed |
 
-**Open.** A new file with a temporary-looking name does not leave while its saves go on. Markers and `wait` pass it, and saves that were not fsynced, or were deleted, are in no revision.
-`TestANewFileThatIsSavedAgainAndAgainLeavesWithEverySaveAheadOfItsMarker` and `TestWaitCoversANewFileThatIsSavedAgainAndAgain` are marked.
+A new file still did not leave while its saves went on. [That came later](a-busy-new-file-never-left.md).
 
 **Cost.** A busy new file holds up its folder once, for 2 s. A temporary file that is deleted keeps its room for up to 2 s more. Deleting a copy of a held file leaves an item in quarantine.
 A tester filled a disk that way, so those that were never fsynced now stop at 256 MiB (`TestOnlyFsyncedCopiesOfAHeldFileAreKeptWithoutBound`).

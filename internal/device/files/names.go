@@ -114,6 +114,7 @@ func (c *Core) Link(p Process, number, directory Node, name string) (Attr, error
 	e := c.arrive(p, parent, place, n.kind)
 	source := c.entryOf(n)
 	e.Ignored = private
+	c.rules.NoteLink(source.view(), e.view())
 	c.intent.Link(p, source.view(), e.view(), func(judged intent.Placing) { c.link(n, source, e, judged) })
 	c.stampInode(source)
 	c.save(source)

@@ -3,6 +3,7 @@ package files
 import (
 	"vouch/internal/device/content"
 	"vouch/internal/device/entry"
+	"vouch/internal/device/outbox"
 	"vouch/internal/device/postponed"
 	"vouch/internal/device/tree"
 	"vouch/internal/wire"
@@ -20,6 +21,11 @@ func (c *Core) newPostponed() *postponed.Saves {
 
 func (v forPostponed) HoldTurn(f *tree.Folder, turn uint64)    { ownFolder(f).queue.Waiting.Hold(turn) }
 func (v forPostponed) ReleaseTurn(f *tree.Folder, turn uint64) { v.c.releaseTurn(ownFolder(f), turn) }
+
+func (v forPostponed) Quarantine(f *tree.Folder, save *entry.Queued, reason string) {
+	o := &op{Pending: outbox.Pending{Queued: save}, folder: ownFolder(f), tracked: v.c.rounds.Get(save.Bytes.Version)}
+	forRules(v).Quarantine(o.view(), tree.PathAt(v, f, save.Op.Place), reason)
+}
 
 // keepUnsent runs before an entry's save is replaced, or loses the name that is listed for it. A copied database is no save until it has settled.
 func (c *Core) keepUnsent(e *file) {

@@ -314,11 +314,7 @@ func TestAWaitingFileStaysIfItCameFromWhereTheRulesKeepIt(t *testing.T) {
 				work(a)
 				release()
 				settle(a, b)
-				var fault error
-				if len(s.savesOfDoc()) > 0 {
-					fault = fmt.Errorf("it left: %v", s.story())
-				}
-				known.Fails(t, "it left", fault)
+				require.Empty(t, s.savesOfDoc())
 			})
 		})
 	}
@@ -370,22 +366,24 @@ func TestANewFileThatIsSavedAgainAndAgainLeavesWithEverySaveAheadOfItsMarker(t *
 						}
 						time.Sleep(50 * time.Millisecond)
 					}
-					var passed, lost error
+					require.Equal(t, "yes", b.read("started"))
+					var passed error
 					if b.tree()[name] == "" {
 						passed = errors.New("the marker passed it")
 					}
-					require.Equal(t, "yes", b.read("started"))
-					known.Fails(t, "the marker passed it", passed)
 					settle(a, b)
-					got := slices.DeleteFunc(s.story(), func(told string) bool { return told == "started=yes" })
-					if way == "fsyncing" || way == "deleting first" && name == "shot.000123" { // That name waits, but is not temporary.
-						require.Equal(t, want, got)
-						return
-					} else if !slices.Equal(want, got) {
-						lost = errors.New("saves are in no revision")
-					}
 					require.Equal(t, "49", b.read(name))
-					known.Fails(t, "saves are in no revision", lost)
+					if !slices.Equal(slices.Insert(slices.Clone(want), 4, "started=yes"), s.story()) {
+						passed = errors.New("the marker passed it")
+					}
+					if way == "deleting first" && name == "shot.000123" { // That name waits, but is not temporary.
+						require.Equal(t, want, slices.DeleteFunc(s.story(), func(told string) bool { return told == "started=yes" }))
+					}
+					if way == "deleting first" || way == "moving away" {
+						known.Fails(t, "the marker passed it", passed)
+					} else {
+						require.NoError(t, passed)
+					}
 				})
 			})
 		}
@@ -396,12 +394,12 @@ func TestTheSavesThatABusyTemporaryFileKeepsAreBounded(t *testing.T) {
 	inBubble(t, func(t *testing.T, s *servers) {
 		a := s.join("A")
 		for i := range 1100 {
-			a.open(".progress", overwrite).write(fmt.Sprint(i)).sync().close()
+			a.open("out.tmp", overwrite).write(fmt.Sprint(i)).sync().close()
 			time.Sleep(50 * time.Millisecond)
 		}
 		a.wait()
 		require.Len(t, s.story(), 1025)
-		require.Equal(t, ".progress=1099", s.story()[1024])
+		require.Equal(t, "out.tmp=1099", s.story()[1024])
 	})
 }
 
@@ -419,11 +417,7 @@ func TestWaitCoversANewFileThatIsSavedAgainAndAgain(t *testing.T) {
 		a.wait()
 		story := s.story()
 		<-done
-		var fault error
-		if !slices.Contains(story, ".progress=first") {
-			fault = errors.New("wait passed it")
-		}
-		known.Fails(t, "wait passed it", fault)
+		require.Contains(t, story, ".progress=first")
 	})
 }
 

@@ -72,7 +72,7 @@ func (c *Core) tryToPublish(e *file, force bool) (waits bool) {
 			wait = max(wait, timings.Temporary)
 		}
 	}
-	if !force && (c.awaitsItsJob(e) || c.copySettles(e) || wait > 0 && !c.hasSettled(e.key, wait)) {
+	if mayWait := !c.postponed.IsOverdue(e.view()); !force && (mayWait && c.awaitsItsJob(e) || c.copySettles(e) || mayWait && wait > 0 && !c.hasSettled(e.key, wait)) {
 		return true
 	}
 	delete(c.due, e.key)

@@ -31,7 +31,7 @@ func (c *Core) reviewSharing(e *file) {
 
 // noteRename runs before a program here moves an entry.
 func (c *Core) noteRename(p Process, e *file, to *wire.Place) {
-	if !e.isPrivate() || c.rules.Ignores(e.view(), to) || c.isLinkToPrivate(e) {
+	if c.rules.NoteRename(e.view(), to); !e.isPrivate() || c.rules.Ignores(e.view(), to) || c.isLinkToPrivate(e) {
 		return
 	}
 	rename := c.rules.Renaming(e.view(), to)

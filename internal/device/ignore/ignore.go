@@ -66,7 +66,7 @@ func Decode(name string, data []byte) (string, error) {
 	if len(data) > MaxBytes {
 		return "", fmt.Errorf("%s is over the limit of %d KiB", name, MaxBytes>>10)
 	}
-	data, appended := cutAppended(data)
+	data, appended := cutAppended(widenInserted(data))
 	if isUTF16(data) && len(data)%2 != 0 {
 		return "", errors.New(name + " begins as UTF-16 and goes on as something else: save it as UTF-8")
 	}
@@ -106,6 +106,37 @@ func cutAppended(data []byte) (_ []byte, appended string) {
 		return data, ""
 	}
 	return data[:end], string(tail)
+}
+
+var plainLines = regexp.MustCompile(`^(\r?\n)*[^\x00-\x1f]{2,}\r?\n([^\x00-\x1f]*\r?\n)*`)
+
+// widenInserted makes UTF-16 of the lines of UTF-8 that lie between two of its Latin characters or marks.
+func widenInserted(data []byte) (wide []byte) {
+	if !isUTF16(data) {
+		return data
+	}
+	order, high := unicode.LittleEndian, 1
+	if bytes.HasPrefix(data, bigEndian) {
+		order, high = unicode.BigEndian, 0
+	}
+	mark := data[:2]
+	isLatin := func(at []byte) bool {
+		return len(at) >= 2 && at[high] == 0 && at[1-high] != 0 || bytes.HasPrefix(at, mark)
+	}
+	for len(data) >= 2 {
+		unit := data[:2]
+		if wide, data = append(wide, unit...), data[2:]; !isLatin(unit) {
+			continue
+		}
+		stretch, _, _ := bytes.Cut(data, []byte{0})
+		stretch, _, _ = bytes.Cut(stretch, mark)
+		if lines := plainLines.Find(stretch); lines != nil && utf8.Valid(lines) && isLatin(data[len(lines):]) &&
+			(order == unicode.LittleEndian || len(lines)%2 != 0 || len(lines) > 8) { // A few ideographs can pass for a line.
+			encoded, _ := unicode.UTF16(order, unicode.IgnoreBOM).NewEncoder().Bytes(lines) // They are valid.
+			wide, data = append(wide, encoded...), data[len(lines):]
+		}
+	}
+	return append(wide, data...)
 }
 
 // plainPattern is too long to be ideographs by chance.

@@ -23,15 +23,18 @@ import (
 // maxProvisional is more files than a copier brings while the first of them waits.
 const maxProvisional = 1 << 17
 
+// FormerFeeder stands for a file's feeder once another program has saved it.
+const FormerFeeder = 1
+
 type jobs struct {
 	provisional *simplelru.LRU[uint64, *settle.Change] // By inode.
-	rewritten   *simplelru.LRU[uint64, struct{}]       // Likewise. It outlasts the wait.
+	feeders     *simplelru.LRU[uint64, uint64]         // Likewise. It outlasts the wait.
 	lastOutputs *simplelru.LRU[Process, int64]         // When each last opened a file that is no log, by Tick.
 	copiers     finished.Copiers[tree.Key]
 }
 
 func newJobs() jobs {
-	return jobs{newLRU[uint64, *settle.Change](maxProvisional), newLRU[uint64, struct{}](maxProvisional), newLRU[Process, int64](maxBirths), finished.NewCopiers[tree.Key]()}
+	return jobs{newLRU[uint64, *settle.Change](maxProvisional), newLRU[uint64, uint64](maxProvisional), newLRU[Process, int64](maxBirths), finished.NewCopiers[tree.Key]()}
 }
 
 func (j *Judge) await(inode uint64, step settle.Step, job seen.Lineage) {
@@ -43,6 +46,9 @@ func (j *Judge) AwaitJob(e tree.File, w *Draft, isDatabase bool) bool {
 	if e.Entry == nil || w.LastUse == nil {
 		return false
 	}
+	if j.feeders.Contains(e.Ino()) {
+		j.feeders.Add(e.Ino(), FormerFeeder)
+	}
 	writer := cmp.Or(w.lastWriter, w.Opener) // What only adds to a file has no author.
 	hasEnded := func(p Process) bool { return w.LastUse.HasEnded(finished.ID(p)) }
 	rewrites := func(p Process) bool {
@@ -52,7 +58,7 @@ func (j *Judge) AwaitJob(e tree.File, w *Draft, isDatabase bool) bool {
 	case w.Author != nil && isDatabase && !w.InPlace && (isCopier || hasEnded(writer)):
 		j.await(e.Ino(), settle.Unpack, w.Author.Lineage())
 	case e.Agreed == nil && w.Author != nil && slices.ContainsFunc(w.writers, rewrites):
-		j.rewritten.Add(e.Ino(), struct{}{})
+		j.feeders.Add(e.Ino(), max(FormerFeeder, w.Author.Run()))
 		j.await(e.Ino(), settle.Rewrite, w.Author.Lineage())
 	case e.Agreed == nil && isCopier && !hasEnded(writer):
 		j.await(e.Ino(), settle.Unpack, seen.Alone(writer))
@@ -73,15 +79,18 @@ func (j *Judge) StepOfEmpty(e tree.File, w *Draft) settle.Step {
 // AwaitRules runs as a move frees an ignored file. If it keeps its name, the rules that kept it may be moved next.
 func (j *Judge) AwaitRules(p Process, e tree.File, to *wire.Place) {
 	if !j.rules.IsUndecided(e.Key) {
-		j.rewritten.Add(e.Ino(), struct{}{})
+		j.feeders.Add(e.Ino(), max(FormerFeeder, j.Program(p).Run()))
 	}
 	if bytes.Equal(to.Name, e.Place.Name) && j.rules.MayFollow(e) {
 		j.await(e.Ino(), settle.Rewrite, j.Program(p).Lineage())
 	}
 }
 
-// MayHoldIgnored reports a new file that was an ignored one, or was written by a reader of one.
-func (j *Judge) MayHoldIgnored(e tree.File) bool { return j.rewritten.Contains(e.Ino()) }
+// Feeder returns the run of the last program that moved a new file from an ignored place, or wrote it as a reader of an ignored one, or zero.
+func (j *Judge) Feeder(e tree.File) uint64 {
+	run, _ := j.feeders.Peek(e.Ino())
+	return run
+}
 
 // AwaitedJob returns what a file's save waits for, or nil.
 func (j *Judge) AwaitedJob(e tree.File) *settle.Change {

@@ -6,6 +6,7 @@ import (
 	"vouch/internal/device/habits"
 	"vouch/internal/device/settle"
 	"vouch/internal/device/sharing"
+	"vouch/internal/device/timings"
 	"vouch/internal/device/tree"
 )
 
@@ -53,4 +54,14 @@ func looksTemporary(name string) bool {
 func (j *Judge) mayAwaitJob(e tree.File, w *Draft) bool {
 	return habits.BringsTrees.Of(string(w.Writer)) && !w.Author.CopiesOnlyTo(j.core.Path(e)) ||
 		slices.ContainsFunc(w.writers, func(p Process) bool { return j.sources.MayFeed(j.Program(p), e.Folder.Key(e.Place.Directory), true) })
+}
+
+// AwaitsCopiersEnd begins anew the wait of a file that sounds private, if only time has ended that. Its copier may yet bring its rules.
+func (j *Judge) AwaitsCopiersEnd(e tree.File) bool {
+	waiting, now := j.AwaitedJob(e), j.cfg.Stopwatch()
+	if e.Agreed != nil || waiting.Step != settle.Unpack || now.Sub(waiting.Made) < timings.Unpacking || !j.rules.SoundsPrivate(e) || sharing.IsPublicName(string(e.Place.Name)) {
+		return false
+	}
+	j.await(e.Ino(), settle.Unpack, waiting.Lineage)
+	return true
 }

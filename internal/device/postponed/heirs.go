@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"vouch/internal/device/entry"
+	"vouch/internal/device/intent"
 	"vouch/internal/device/order"
 	"vouch/internal/device/settle"
 	"vouch/internal/device/sharing"
@@ -141,10 +142,16 @@ func goOn(saves []*save) bool {
 func (p *Saves) Take(e tree.File, newID func() []byte) (chain []order.Placed, turn uint64) {
 	saves, last := p.of(e), new(wire.Op)
 	defer p.drop(saves)
-	wereSteps := !goOn(saves)
+	wereSteps, feeder := !goOn(saves) && !p.IsOverdue(e), p.cfg.Intent.Feeder(e)
 	for _, s := range saves {
 		op := s.Queued.Op
 		if s.Step && wereSteps || !p.mayLeave(s, e) || last.Id != nil && entry.SameContent(last.Content, op.Content) {
+			continue
+		}
+		if !s.isAsPublicAs(feeder, wereSteps) {
+			if !s.Step && !entry.SameContent(op.Content, e.Saved.Content) {
+				p.core.Quarantine(s.folder, s.Queued, privateReason)
+			}
 			continue
 		}
 		queued := s.Queued.CloneVT()
@@ -163,6 +170,13 @@ func (p *Saves) Take(e tree.File, newID func() []byte) (chain []order.Placed, tu
 		chain[i].Position = next
 	}
 	return chain, turn
+}
+
+const privateReason = "unsent: it may have been made from an ignored file, and another program replaced it before it left"
+
+// isAsPublicAs reports whether a save is no likelier to hold ignored text than its file's last, which is about to leave. Another program may have taken the secret out.
+func (s *save) isAsPublicAs(lastFeeder uint64, wereSteps bool) bool {
+	return s.feeder == 0 || lastFeeder > intent.FormerFeeder && (s.feeder == lastFeeder || !wereSteps)
 }
 
 // mayLeave asks the rules about every path that a save has had, since they have judged its heir only where that is now.

@@ -7,6 +7,7 @@
 package postponed
 
 import (
+	"encoding/binary"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -20,6 +21,7 @@ import (
 	"vouch/internal/device/rounds"
 	"vouch/internal/device/rulebook"
 	"vouch/internal/device/settle"
+	"vouch/internal/device/sharing"
 	"vouch/internal/device/timings"
 	"vouch/internal/device/tree"
 	"vouch/internal/wire"
@@ -31,13 +33,15 @@ type Core interface {
 	IsCompanion(tree.Key) bool
 	HoldTurn(f *tree.Folder, turn uint64)
 	ReleaseTurn(f *tree.Folder, turn uint64)
+	// Quarantine keeps a save that is about to be dropped.
+	Quarantine(f *tree.Folder, save *entry.Queued, reason string)
 }
 
 // Config is what Saves are made of.
 type Config struct {
 	Core      Core
 	Index     *index.Index
-	Table     tree.Table // Folder, serial → entry.Postponed.
+	Table     tree.Table // Folder, serial → entry.Postponed. Folder, 0, serial → its feeder.
 	Rules     *rulebook.Book
 	Rounds    *rounds.Rounds
 	Bodies    *bodies.Count
@@ -61,7 +65,8 @@ type save struct {
 	serial  uint64
 	turn    uint64 // Zero once it holds up nothing.
 	kept    time.Time
-	scratch bool // It goes with its deletion, as a lock or a working copy does.
+	feeder  uint64 // As intent.Judge.Feeder said.
+	scratch bool   // It goes with its deletion, as a lock or a working copy does.
 }
 
 type spot struct {
@@ -99,27 +104,45 @@ func (p *Saves) Keep(e tree.File, at *wire.Place) {
 		return // Its program did not finish it.
 	}
 	turn, isKept := p.admit(e, at)
-	if !isKept || p.cfg.Intent.MayHoldIgnored(e) {
+	if !isKept {
 		return
 	}
 	job, name := p.cfg.Intent.AwaitedJob(e), string(at.Name)
 	temporary := settle.IsTemporary(name) || p.cfg.Intent.HasUniqueName(e)
 	s := p.keep(e.Key, e.Saved, at, turn, &entry.Postponed{
 		Temporary: temporary,
-		Step:      job != nil && !e.Unsent.Synced && p.cfg.Stopwatch().Sub(job.Made) < timings.Unpacking,
+		Step:      !e.Unsent.Synced && (!e.Ignored || job != nil && p.cfg.Stopwatch().Sub(job.Made) < timings.Unpacking),
 	})
-	s.scratch = temporary
+	if s.scratch, s.feeder = temporary, p.cfg.Intent.Feeder(e); s.feeder != 0 {
+		p.cfg.Index.Put(p.feederKey(s), binary.AppendUvarint(nil, s.feeder))
+	}
 }
 
-// A file waits for as long as its saves go on, so those that it keeps must not fill the disk.
+func (p *Saves) feederKey(s *save) []byte { return p.cfg.Table.In(s.folder, 0, s.serial) }
+
+// A working file waits for as long as its saves go on, so those that it keeps must not fill the disk.
 const (
 	maxKept     = 256 << 20
 	minSaveCost = 256 << 10
 )
 
-// admit takes every save that waits for rules. Any other may be a mere step unless it was fsynced, and holds up its folder only briefly.
+// isWorking reports a name that says plainly that its file is on the way to another.
+func (p *Saves) isWorking(e tree.File, at *wire.Place) bool {
+	return sharing.IsWorkingName(string(at.Name), false) || p.cfg.Intent.HasUniqueName(e)
+}
+
+// IsOverdue reports a new file whose saves have gone on for longer than the steps of one save take. It has its name for good, and waits no more.
+func (p *Saves) IsOverdue(e tree.File) bool {
+	if len(p.byFile) == 0 || e.Agreed != nil || !e.Exists() || e.Saved.GetContent().GetSize() == 0 {
+		return false
+	}
+	saves := p.byPlace[spotOf(e.Folder, e.Place)]
+	return len(saves) > 0 && saves[len(saves)-1].kept.Sub(saves[0].kept) >= timings.Scripted && !p.isWorking(e, e.Place) && !p.cfg.Rules.AreBeingWritten(e)
+}
+
+// admit takes every save but a working file's. That may be a mere step unless it was fsynced, and holds up its folder only briefly.
 func (p *Saves) admit(e tree.File, at *wire.Place) (turn uint64, isKept bool) {
-	if e.Ignored {
+	if e.Ignored || !p.isWorking(e, at) {
 		return e.Turn, true
 	}
 	turn, earlier, used := e.Turn, p.near(e, at), uint64(0)
@@ -182,21 +205,27 @@ func (p *Saves) add(s *save) {
 
 // Recall runs during recovery. claim tracks a version, and reports whether it still holds some content.
 func (p *Saves) Recall(f *tree.Folder, claim func(version uint64, holds *wire.Content) bool) {
-	for _, serial := range tree.LastParts(p.cfg.Index, p.cfg.Table.In(f)) {
+	for _, serial := range slices.Compact(slices.Sorted(slices.Values(tree.LastParts(p.cfg.Index, p.cfg.Table.In(f))))) {
 		s := &save{Postponed: new(entry.Postponed), folder: f, serial: serial, kept: time.Now()}
 		_ = s.UnmarshalVT(p.cfg.Index.Get(p.cfg.Table.In(f, serial))) // It passed the index's checksum.
+		s.feeder, _ = binary.Uvarint(p.cfg.Index.Get(p.feederKey(s)))
 		if s.Queued.Bytes.Body != 0 || claim(s.Queued.Bytes.Version, s.Queued.Op.Content) {
 			p.add(s)
 		} else {
-			p.cfg.Index.Delete(p.cfg.Table.In(f, serial))
+			p.erase(s)
 		}
 	}
+}
+
+func (p *Saves) erase(s *save) {
+	p.cfg.Index.Delete(p.cfg.Table.In(s.folder, s.serial))
+	p.cfg.Index.Delete(p.feederKey(s))
 }
 
 func (p *Saves) drop(saves []*save) {
 	for _, s := range saves {
 		p.giveUpTurn(s)
-		p.cfg.Index.Delete(p.cfg.Table.In(s.folder, s.serial))
+		p.erase(s)
 		p.weight.Add(-outbox.WeightOf(s.Queued.Op))
 		remove(p.byFile, s.file(), s)
 		remove(p.byPlace, spotOf(s.folder, s.place()), s)

@@ -106,7 +106,7 @@ func (r *run) recallPlainRules() {
 	}
 	rules, err := ignore.Parse(text)
 	r.core.Locked(func() {
-		if err == nil && r.cfg.Rules.AddFormer(r.folder, rules) {
+		if err == nil && r.cfg.Rules.AddFormer(r.folder.Root(), rules) {
 			r.pastRules[""] = append(r.pastRules[""], rules)
 		}
 	})
@@ -187,9 +187,24 @@ func (r *run) fetchPastRules(directory string, current *wire.Content) {
 		}
 		text, _ := blockcodec.Decode(block, nil)
 		if rules, err := parse(text); err == nil {
+			r.recallIfLast(directory, rules)
 			r.pastRules[directory] = append(r.pastRules[directory], rules)
 		}
 	}
+}
+
+// recallIfLast has the last rules that a directory had keep new files back, if it has none now.
+func (r *run) recallIfLast(directory string, rules *ignore.Rules) {
+	hasSome := func(later *ignore.Rules) bool { return strings.TrimSpace(later.Text()) != "" }
+	r.core.Locked(func() {
+		e := r.core.Get(r.folder.Root())
+		if directory != "" {
+			e = r.localAt(path.Clean(directory))
+		}
+		if e.Exists() && e.IsDir() && !slices.ContainsFunc(r.pastRules[directory], hasSome) && r.localAt(directory+ignore.FileName).GetSaved().GetContent().GetSize() == 0 {
+			r.cfg.Rules.AddFormer(e.Key, rules)
+		}
+	})
 }
 
 // wasIgnored reports whether any rules, or what is left of the index, say that a path stayed here.

@@ -96,10 +96,10 @@ func (b *Book) LoadTop(f *tree.Folder) (read *wire.Content, problem error) {
 	return read, problem
 }
 
-// AddFormer counts some rules among a folder's former ones, and reports whether they are not its current ones.
-func (b *Book) AddFormer(f *tree.Folder, rules *ignore.Rules) bool {
-	r, now := b.folders[f].top, b.now()
-	differ := rules.Text() != r.rules.Current.Text()
+// AddFormer counts some rules among a directory's former ones, and reports whether they are not its current ones.
+func (b *Book) AddFormer(directory tree.Key, rules *ignore.Rules) bool {
+	r, now := b.add(directory), b.now()
+	differ := r != nil && rules.Text() != r.rules.Current.Text()
 	if differ {
 		b.change(r, r.rules.Then(rules, now).Then(r.rules.Current, now))
 	}

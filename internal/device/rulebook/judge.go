@@ -59,14 +59,18 @@ func (b *Book) judge(e tree.File) sharing.Verdict {
 	if e.Intended != nil {
 		match = max(match, b.Match(e, e.Intended))
 	}
+	if stage := parent.GetPlace(); sharing.IsStage(string(stage.GetName())) {
+		match = max(match, b.Match(e, tree.PlaceIn(stage.Directory, name)))
+	}
+	unread := b.unreadAbove(e) != nil
 	return sharing.Judge(sharing.Facts{
 		Match:     match,
 		Continues: e.Sharing == entry.Sharing_CONTINUED && e.Intended != nil,
 		Accepted:  e.Sharing == entry.Sharing_ACCEPTED || e.Sharing == entry.Sharing_PARTLY_ACCEPTED,
 		OnceIgnored: e.OnceIgnored() || parent.OnceIgnored() && (parent.Ignored || b.matchAllIn(parent) != sharing.Current) ||
 			b.WasPrivateName(f, e.Place) || namesake.OnceIgnored() && (!namesake.IsDir() || sharing.Original(name) != "") ||
-			b.core.ComesOfPrivate(e, namesake.Entry != nil),
-		RulesUnread: b.unreadAbove(e) != nil,
+			b.core.ComesOfPrivate(e, namesake.Entry != nil) || !unread && b.comesFromKeptPath(e),
+		RulesUnread: unread,
 	})
 }
 
@@ -93,6 +97,9 @@ type Standing struct {
 // Review decides whether an entry stays here. As in git, a file that syncs already goes on syncing.
 func (b *Book) Review(e tree.File) Standing {
 	s := Standing{Ignored: e.Ignored, Sharing: e.Sharing}
+	if b.IsUndecided(e.Key) {
+		defer b.reviewOrigins(e)
+	}
 	if delete(b.undecided, e.Key); e.Agreed != nil || e.Place == nil {
 		if s.Sharing != entry.Sharing_PARTLY_ACCEPTED {
 			s.Sharing = entry.Sharing_BY_RULES

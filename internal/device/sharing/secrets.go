@@ -11,7 +11,8 @@ var (
 	secretDirectories = []string{".ssh", ".aws", ".gnupg"}
 	secretName        = regexp.MustCompile(`(?i)^([.]env\d*([.][\w.-]+)?|id_(rsa|dsa|ecdsa|ed25519)\d*([_-][\w-]+)?([.](pem|key|ppk))?|[.](netrc|pgpass|pypirc|git-credentials))$`)
 	// What file managers, browsers and Vouch itself add to a copy's name.
-	copyMark = regexp.MustCompile(`(?i) ((- )?copy|\d+|\([^)]*\))`)
+	copyMark = regexp.MustCompile(`(?i) ((- )?copy|\d+|\([^)]*\))|\(\d+\)|([.]\d+|[_-]copy)$`)
+	dated    = regexp.MustCompile(`[._-]?\d[\d._-]*$`)
 	// Projects share these on purpose: patterns to fill in, source code, and what is encrypted.
 	publicName = regexp.MustCompile(`(?i)[._-](examples?|samples?|templates?|tm?pl|dist|defaults?|schema|public)([._-]|$)|[._-](pub|[cm]?[jt]s|py|go|md|enc|gpg|age|vault)$`)
 )
@@ -29,8 +30,19 @@ func LooksSecret(path string, isDir bool) bool {
 		}
 		names = names[:last]
 	}
-	return slices.ContainsFunc(names, func(name string) bool { return slices.Contains(secretDirectories, name) })
+	return slices.ContainsFunc(names, isSecretDirectory)
 }
+
+func isSecretDirectory(name string) bool {
+	if !slices.ContainsFunc(secretDirectories, func(secret string) bool { return strings.HasPrefix(name, secret) }) {
+		return false
+	}
+	name = dated.ReplaceAllString(copyMark.ReplaceAllString(name, ""), "")
+	return slices.Contains(secretDirectories, name) || isSecretDirectory(Original(name))
+}
+
+// IsPublicName reports a name that projects share on purpose.
+func IsPublicName(name string) bool { return publicName.MatchString(name) }
 
 // isSecretName takes a backup or a working copy for its original. Some programs put a dot before those.
 func isSecretName(name string) bool {

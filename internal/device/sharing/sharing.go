@@ -124,6 +124,9 @@ func IsWorkingName(name string, isDir bool) bool {
 	return working.MatchString(name) || isDir && Temporary(name)
 }
 
+// IsStage reports a directory in which a copier keeps the next versions of the files beside it, as rsync does in .~tmp~.
+func IsStage(name string) bool { return strings.HasPrefix(name, ".") && Temporary(name) }
+
 // Original returns the name that this one is an editor's backup or working copy of, or "".
 func Original(name string) string {
 	if !mayBeBackup(name) {

@@ -1,0 +1,58 @@
+package files_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestABusyNewFileLeavesThoughItsJobKnowsIgnoredOnes(t *testing.T) {
+	for name, save := range map[string]func(job *member, text string){
+		"it has read one": func(job *member, text string) {
+			job.read("a.key")
+			job.open("doc", overwrite).write(text).sync().close()
+		},
+		"it renames one": func(job *member, text string) {
+			job.open("project/build/doc", overwrite).write(text).sync().close()
+			job.rename("project/build/doc", "doc")
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			inBubble(t, func(t *testing.T, s *servers) {
+				a, b := withSecrets(s)
+				a.write("project/"+rulesName, "build/\n")
+				time.Sleep(time.Minute)
+				a.mkdir("project/build")
+				job, before := a.program(), len(s.story())
+				var want []string
+				for i := range 30 {
+					save(job, fmt.Sprint(i))
+					if want = append(want, fmt.Sprint("doc=", i)); i == 3 {
+						a.program().write("started", "yes")
+						want = append(want, "started=yes")
+					}
+					time.Sleep(100 * time.Millisecond)
+				}
+				require.Contains(t, b.tree(), "doc")
+				requireNoLeak(a, b)
+				require.Equal(t, want, s.story()[before:])
+			})
+		})
+	}
+}
+
+func TestACopyOfASecretThatAnotherReaderRedactsGoesToQuarantine(t *testing.T) {
+	inBubble(t, func(t *testing.T, s *servers) {
+		a, b := withSecrets(s)
+		for _, text := range []string{"secret", "redacted"} {
+			reader := a.program()
+			reader.read("a.key")
+			reader.open("doc", overwrite).write(text).sync().close()
+		}
+		requireNoLeak(a, b)
+		require.Equal(t, []string{"redacted"}, s.savesOfDoc())
+		require.Equal(t, []string{"secret"}, a.quarantined())
+	})
+}

@@ -1,0 +1,16 @@
+# A new file never left while its saves went on
+
+**Found by** models testing the client.
+
+**How it showed.** A job saved a new `.progress` every 50 ms, or `results.csv` each second after reading `.env`, or renamed each save out of an ignored directory. Colleagues got its markers and not the file, `wait` exited 0, and most saves were in no revision.
+
+**Cause.** Each save began the wait anew, and none was kept that might hold ignored text.
+
+**Fix.** A name whose saves have gone on for 2 s is its file's for good, unless it says plainly that it is a working one. All its saves leave, in their turns.
+One that might hold ignored text leaves only with a last save that is as doubtful: the same program's, or after those 2 s. Otherwise, if fsynced, it goes to quarantine.
+
+**Cost.** A file such as `.out` that is built in steps for over 2 s, and then renamed, leaves under its first name too.
+
+**Tests.** `TestABusyNewFileLeavesThoughItsJobKnowsIgnoredOnes`, `TestACopyOfASecretThatAnotherReaderRedactsGoesToQuarantine`, `TestWaitCoversANewFileThatIsSavedAgainAndAgain`.
+
+**Open.** Markers still pass a busy `x.tmp`, and a busy new file that is deleted or moved away before each save: `TestANewFileThatIsSavedAgainAndAgainLeavesWithEverySaveAheadOfItsMarker` is marked for the last two.
