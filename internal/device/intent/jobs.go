@@ -58,7 +58,7 @@ func (j *Judge) AwaitJob(e tree.File, w *Draft, isDatabase bool) bool {
 	case w.Author != nil && isDatabase && !w.InPlace && (isCopier || hasEnded(writer)):
 		j.await(e.Ino(), settle.Unpack, w.Author.Lineage())
 	case e.Agreed == nil && w.Author != nil && slices.ContainsFunc(w.writers, rewrites):
-		j.feeders.Add(e.Ino(), max(FormerFeeder, w.Author.Run()))
+		j.feeders.Add(e.Ino(), max(FormerFeeder, j.feederOf(w)))
 		j.await(e.Ino(), settle.Rewrite, w.Author.Lineage())
 	case e.Agreed == nil && isCopier && !hasEnded(writer):
 		j.await(e.Ino(), settle.Unpack, seen.Alone(writer))
@@ -66,6 +66,14 @@ func (j *Judge) AwaitJob(e tree.File, w *Draft, isDatabase bool) bool {
 		return false
 	}
 	return true
+}
+
+// feederOf takes the commands of a script for one program, if none of them has opened an ignored file.
+func (j *Judge) feederOf(w *Draft) uint64 {
+	if slices.ContainsFunc(w.writers, func(p Process) bool { return !j.sources.OnlyInherits(j.Program(p)) }) {
+		return w.Author.Run()
+	}
+	return w.Author.Job()
 }
 
 // StepOfEmpty says what an empty save may be a step of.
@@ -86,7 +94,7 @@ func (j *Judge) AwaitRules(p Process, e tree.File, to *wire.Place) {
 	}
 }
 
-// Feeder returns the run of the last program that moved a new file from an ignored place, or wrote it as a reader of an ignored one, or zero.
+// Feeder returns the run or the job of the last program that moved a new file from an ignored place, or wrote it as a reader of an ignored one, or zero.
 func (j *Judge) Feeder(e tree.File) uint64 {
 	run, _ := j.feeders.Peek(e.Ino())
 	return run

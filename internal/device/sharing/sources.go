@@ -31,6 +31,7 @@ type source[Program, Directory comparable] struct {
 	job       uint64
 	directory Directory
 	name      string
+	byCommand bool // It stands for those of a job that are no shells.
 }
 
 // NewSources returns an empty set.
@@ -50,6 +51,9 @@ func (s *Sources[Program, Directory]) Note(p Program, in Directory, name string)
 			s.opened.Add(source[Program, Directory]{job: job, directory: in, name: name}, struct{}{})
 			s.opened.Add(source[Program, Directory]{job: job, directory: in}, struct{}{})
 			s.opened.Add(source[Program, Directory]{job: job, name: name}, struct{}{})
+			if !p.IsShell() {
+				s.opened.Add(source[Program, Directory]{job: job, byCommand: true}, struct{}{})
+			}
 		}
 	}
 }
@@ -60,6 +64,12 @@ func (s *Sources[Program, Directory]) MayFeed(p Program, in Directory, hasEnded 
 	type from = source[Program, Directory]
 	return s.opened.Contains(from{program: p, directory: in}) || s.opened.Contains(from{job: p.Job(), directory: in}) ||
 		hasEnded && s.opened.Contains(from{program: p})
+}
+
+// OnlyInherits reports a program that knows an ignored file only through its shell, which has read settings such as .env.
+func (s *Sources[Program, Directory]) OnlyInherits(p Program) bool {
+	type from = source[Program, Directory]
+	return !s.opened.Contains(from{program: p}) && !s.opened.Contains(from{job: p.Job(), byCommand: true})
 }
 
 // HasOpened reports whether a program, or its job, has opened an ignored file of this name.
