@@ -1,7 +1,6 @@
 package files
 
 import (
-	"vouch/internal/device/entry"
 	"vouch/internal/device/sharing"
 	"vouch/internal/wire"
 )
@@ -63,13 +62,11 @@ func (c *Core) clearWay(e *file, place *wire.Place) {
 	}
 }
 
-// displace moves an entry aside, here only. No rule will match its new name, so one that waits for the rules stays.
+// displace moves an entry aside, here only.
 func (c *Core) displace(e *file) {
-	if c.rules.IsUndecided(e.shared()) {
-		e.Sharing = entry.Sharing_BY_RULES
-	}
-	place := e.Place
-	if c.relocate(e, c.freePlace(e.folder, place)); e.isPrivate() && e.Agreed == nil && !sharing.IsWorkingName(string(place.Name), e.isDir()) {
+	place, aside := e.Place, c.freePlace(e.folder, e.Place)
+	c.postponed.Displace(e.view(), aside)
+	if c.relocate(e, aside); e.isPrivate() && e.Agreed == nil && !sharing.IsWorkingName(string(place.Name), e.isDir()) {
 		c.rules.KeepName(e.folder.shared(), place)
 	}
 }

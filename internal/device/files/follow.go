@@ -155,7 +155,7 @@ func (c *Core) agree(e *file, revision *wire.Revision) {
 
 // relocate moves an entry here, as the servers already have.
 func (c *Core) relocate(e *file, place *wire.Place) {
-	if e.isDir() {
+	if c.rules.NoteMove(e.view()); e.isDir() {
 		c.keepPaths(e)
 	}
 	if e.isDir() && c.byEntry[e.key] != nil && e.Place != nil {

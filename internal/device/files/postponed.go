@@ -27,12 +27,8 @@ func (v forPostponed) Quarantine(f *tree.Folder, save *entry.Queued, reason stri
 	forRules(v).Quarantine(o.view(), tree.PathAt(v, f, save.Op.Place), reason)
 }
 
-// keepUnsent runs before an entry's save is replaced, or loses the name that is listed for it. A copied database is no save until it has settled.
-func (c *Core) keepUnsent(e *file) {
-	if !c.copies.Has(e.inode()) {
-		c.postponed.Keep(e.view(), e.listed)
-	}
-}
+// keepUnsent runs before an entry's save is replaced, or loses the name that is listed for it.
+func (c *Core) keepUnsent(e *file) { c.postponed.Keep(e.view(), e.listed, c.copies.Has(e.inode())) }
 
 // enqueuePostponed queues the earlier saves of a file that is about to be created. It returns the verb of its last.
 func (c *Core) enqueuePostponed(e *file) (verb wire.Op_Verb) {

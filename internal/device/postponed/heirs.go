@@ -28,7 +28,7 @@ func (p *Saves) heir(s *save) tree.File {
 	own := p.core.Get(s.file())
 	hasMovedOn := own.Exists() && !own.Place.EqualVT(s.place())
 	if !own.Exists() || MakesWay(s.place(), own.Place) {
-		if next := p.core.At(s.folder, s.place()); next.Exists() && next.Kind == wire.Kind_FILE {
+		if next := p.core.At(s.folder, s.place()); next.Exists() && next.Kind == wire.Kind_FILE && next.Agreed == nil {
 			return next
 		}
 	}
@@ -91,6 +91,16 @@ func (p *Saves) follow(e tree.File, from *wire.Place) {
 				p.storeAt(s, now+"/"+string(rest))
 			}
 		}
+	}
+}
+
+// Displace runs before sync moves a file aside. Its history goes along, since the name's is now a colleague's.
+func (p *Saves) Displace(e tree.File, to *wire.Place) {
+	for _, s := range p.of(e) {
+		remove(p.byPlace, spotOf(s.folder, s.place()), s)
+		s.Queued.Op.Place = to
+		p.byPlace[spotOf(s.folder, to)] = append(p.byPlace[spotOf(s.folder, to)], s)
+		p.storeAt(s, p.core.PathWithin(s.folder, to))
 	}
 }
 

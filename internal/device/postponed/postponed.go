@@ -93,7 +93,8 @@ func (p *Saves) Files() int { return len(p.byFile) }
 func (p *Saves) Weight() int64 { return p.weight.Load() }
 
 // Keep takes the last save that a file had at a place, if only a wait has kept that from creating it.
-func (p *Saves) Keep(e tree.File, at *wire.Place) {
+// A copied database that is moved away may yet get its journal there, so only its name's next file takes that save.
+func (p *Saves) Keep(e tree.File, at *wire.Place, isCopiedDatabase bool) {
 	if e.Agreed != nil || e.Saved.GetContent().GetSize() == 0 || e.Saved.MadeFromHeld || e.Link != 0 || // A link's other name may be ignored.
 		e.Ignored && (!p.cfg.Rules.IsUndecided(e.Key) || p.core.IsCompanion(e.Key)) {
 		return
@@ -110,8 +111,8 @@ func (p *Saves) Keep(e tree.File, at *wire.Place) {
 	job, name := p.cfg.Intent.AwaitedJob(e), string(at.Name)
 	temporary := settle.IsTemporary(name) || p.cfg.Intent.HasUniqueName(e)
 	s := p.keep(e.Key, e.Saved, at, turn, &entry.Postponed{
-		Temporary: temporary,
-		Step:      !e.Unsent.Synced && (!e.Ignored || job != nil && p.cfg.Stopwatch().Sub(job.Made) < timings.Unpacking),
+		Temporary: temporary || isCopiedDatabase,
+		Step:      !e.Unsent.Synced && !isCopiedDatabase && (!e.Ignored || job != nil && p.cfg.Stopwatch().Sub(job.Made) < timings.Unpacking),
 	})
 	if s.scratch, s.feeder = temporary, p.cfg.Intent.Feeder(e); s.feeder != 0 {
 		p.cfg.Index.Put(p.feederKey(s), binary.AppendUvarint(nil, s.feeder))

@@ -97,7 +97,7 @@ type Standing struct {
 // Review decides whether an entry stays here. As in git, a file that syncs already goes on syncing.
 func (b *Book) Review(e tree.File) Standing {
 	s := Standing{Ignored: e.Ignored, Sharing: e.Sharing}
-	if b.IsUndecided(e.Key) {
+	if b.IsUndecided(e.Key) || e.Link != 0 && e.Agreed == nil {
 		defer b.reviewOrigins(e)
 	}
 	if delete(b.undecided, e.Key); e.Agreed != nil || e.Place == nil {

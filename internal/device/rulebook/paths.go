@@ -36,14 +36,29 @@ func (b *Book) NoteRename(e tree.File, to *wire.Place) {
 	if b.IsUndecided(e.Key) {
 		rename := b.Renaming(e, to)
 		if rename.Matched = true; !rename.Frees() && (to.Directory == e.Place.Directory || !tree.Parent(b.core, e).Ignored) {
-			b.NoteLink(e, e)
+			b.NoteMove(e)
+		}
+	} else if e.Agreed != nil {
+		b.NoteMove(e)
+	}
+}
+
+// NoteMove runs before an entry takes another path, with all that is beneath it.
+func (b *Book) NoteMove(e tree.File) {
+	if !e.IsDir() {
+		b.NoteLink(e, e)
+		return
+	}
+	for k := range b.undecided {
+		if k.Folder == e.Folder && b.core.Within(k, e.Key) {
+			b.NoteLink(b.core.Get(k), b.core.Get(k))
 		}
 	}
 }
 
 // NoteLink runs as a new entry gets another's content.
 func (b *Book) NoteLink(source, e tree.File) {
-	if !b.IsUndecided(source.Key) || e.Agreed != nil {
+	if !b.IsUndecided(source.Key) || !source.Exists() || e.Agreed != nil {
 		return
 	}
 	path := b.core.PathWithin(source.Folder, source.Place)
@@ -54,7 +69,7 @@ func (b *Book) NoteLink(source, e tree.File) {
 }
 
 func (b *Book) comesFromKeptPath(e tree.File) bool {
-	if e.Sharing != entry.Sharing_POSTPONED {
+	if e.Sharing != entry.Sharing_POSTPONED && e.Link == 0 {
 		return false
 	}
 	prefix := b.tables.Late.In(e.Folder, lateOrigin, e.ID)

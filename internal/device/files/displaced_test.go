@@ -1,0 +1,73 @@
+package files_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestAFileThatAwaitsMendedRulesKeepsItsSavesAsItLosesItsName(t *testing.T) {
+	for name, rules := range map[string]string{"it leaves": "*.o\n", "it stays": "/doc\n"} {
+		t.Run(name, func(t *testing.T) {
+			inBubble(t, func(t *testing.T, s *servers) {
+				a, b := s.join("A"), s.join("B")
+				b.disconnect()
+				a.write(rulesName, noise(1, 2*megabyte))
+				b.write("doc", "theirs")
+				for _, text := range []string{"one", "two"} {
+					time.Sleep(time.Minute)
+					a.write("doc", text)
+				}
+				b.connect()
+				time.Sleep(time.Minute)
+				require.Equal(t, "theirs", a.read("doc"))
+				a.write(rulesName, rules)
+				time.Sleep(time.Minute)
+				require.Contains(t, contents(a.tree()), "two")
+				if name == "it leaves" {
+					require.Equal(t, []string{"theirs", "one", "two"}, s.savesOfDoc())
+				} else {
+					require.Equal(t, []string{"theirs"}, s.savesOfDoc())
+				}
+			})
+		})
+	}
+}
+
+func TestAWaitingFileStaysIfItsDirectoryMovesOutOfARulesReach(t *testing.T) {
+	for _, mover := range []string{"its author", "a colleague"} {
+		t.Run(mover, func(t *testing.T) {
+			inBubble(t, func(t *testing.T, s *servers) {
+				a, b := s.join("A"), s.join("B")
+				a.mkdir("d")
+				a.write("d/old", "work")
+				settle(a, b)
+				release := a.awaitRules(b, "/d/settings\n")
+				a.write("d/settings", "secret")
+				a.write("d/doc", "work")
+				map[string]*member{"its author": a, "a colleague": b}[mover].rename("d", "e")
+				time.Sleep(5 * time.Second)
+				require.Equal(t, "secret", a.read("e/settings"))
+				release()
+				requireNoLeak(a, b)
+				require.Equal(t, "work", b.read("e/doc"))
+			})
+		})
+	}
+}
+
+func TestALinkToAFileThatAwaitsItsDirectorysRulesStays(t *testing.T) {
+	inBubble(t, func(t *testing.T, s *servers) {
+		a, b := s.join("A"), s.join("B")
+		a.mkdir("d")
+		a.write("d/"+rulesName, noise(1, 2*megabyte))
+		time.Sleep(time.Minute)
+		a.write("d/settings", "secret")
+		require.NoError(t, a.tryLink("d/settings", "doc"))
+		time.Sleep(time.Minute)
+		a.write("d/"+rulesName, "settings\n")
+		time.Sleep(time.Minute)
+		require.NotContains(t, contents(b.tree()), "secret")
+	})
+}
