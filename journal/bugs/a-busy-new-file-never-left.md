@@ -8,6 +8,7 @@
 
 **Fix.** A name whose saves have gone on for 2 s is its file's for good, unless it says plainly that it is a working one. All its saves leave, in their turns.
 One that might hold ignored text leaves only with a last save that is as doubtful: the same program's, or after those 2 s. Otherwise, if fsynced, it goes to quarantine.
+The commands of a script count as one program if only its shell has read an ignored file. Without that, `. ./.env; sqlite3 db ...; sqlite3 db ...` left an item in quarantine.
 
 **Cost.** A file such as `.out` that is built in steps for over 2 s, and then renamed, leaves under its first name too.
 

@@ -11,7 +11,8 @@ import (
 func (j *Judge) Deleter(p Process, e tree.File) moving.Deleter {
 	program, t := j.Program(p), j.TargetOf(e)
 	return moving.Deleter{
-		Run: program.Run(), Refills: habits.ClearsItsWay.Of(j.statusOf(p).Command.Name) || program.IsVersionControl(), WasGiven: program.WasGiven,
+		Run: program.Run(), Refills: habits.ClearsItsWay.Of(j.statusOf(p).Command.Name) || program.IsVersionControl(),
+		WasGiven: program.WasGiven, GivenIn: program.GivenIn,
 		Knows: program.KnowsFirstHand(t), Holds: program.KnowsFirstHand(t) && program.Holds(t),
 	}
 }

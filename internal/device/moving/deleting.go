@@ -20,6 +20,8 @@ type Deleter struct {
 	Holds   bool // It has just what the file holds now.
 	// WasGiven reports whether a path is on its command line.
 	WasGiven func(path string) bool
+	// GivenIn returns the names on its command line that are in a directory.
+	GivenIn func(path string) []string
 }
 
 func (d Deleter) isMoverOf(r record) bool { return r.Link.ByRename && d.Run != 0 && d.Run == r.Copier }
@@ -116,15 +118,19 @@ func (m Moves) twinOf(e tree.File) tree.File {
 // isLeftOut reports a file with no copy, whose deleter is ending the move of a directory above it.
 func (m Moves) isLeftOut(e tree.File, by Deleter) bool {
 	arrived, isNewer := e.Saved.GetArrivedNs(), false
-	for above := tree.Parent(m.Core, e); above.Entry != nil && !above.IsRoot(); above = tree.Parent(m.Core, above) {
+	for above := tree.Parent(m.Core, e); above.Entry != nil; above = tree.Parent(m.Core, above) {
 		if r, found := m.in(m.Idle, above.Key); found && m.isLive(e.Folder, r) && m.stillHasCopy(r) {
 			isNewer = isNewer || m.isAddition(above, r, e, arrived)
 			// A program that stays may have given its move up, and an older file with no copy shows that.
 			if by.isMoverOf(r) && (by.WasGiven(m.Core.Path(above)) || max(arrived, e.Ctime()) > r.BeganNs && m.isFresh(e.Folder, r)) {
 				return true
 			}
+			isCopied := func(name string) bool { return m.Core.Child(m.keyOf(r), name).Exists() }
+			if isNewer && slices.ContainsFunc(by.GivenIn(m.Core.Path(above)), isCopied) { // As by a wildcard.
+				return true
+			}
 		}
-		if isNewer && by.WasGiven(m.Core.Path(above)) {
+		if isNewer && !above.IsRoot() && by.WasGiven(m.Core.Path(above)) {
 			return true
 		}
 		arrived = max(arrived, above.Saved.GetArrivedNs())
@@ -138,7 +144,7 @@ func (m Moves) isAddition(directory tree.File, r record, e tree.File, arrivedNs 
 	if entry.VersionOf(e.Saved).Theirs == 0 || arrivedNs <= r.BeganNs {
 		return false
 	}
-	return r.Link.ByRename || bytes.Equal(directory.Place.Name, m.get(m.keyOf(r)).GetPlace().GetName()) ||
+	return r.Link.ByRename || bytes.Equal(directory.Place.GetName(), m.get(m.keyOf(r)).GetPlace().GetName()) ||
 		!slices.ContainsFunc(m.Core.State(e.Folder).reads.latest(m.versionOf(e).Sum), func(r read) bool { return r.file == e.ID }) ||
 		m.wasCopiedWhole(directory, r)
 }

@@ -98,9 +98,28 @@ func (p *Program) CopiesOnlyTo(ending string) bool {
 	return strings.HasSuffix(to, "/"+ending) || strings.HasSuffix(path.Join(to, path.Base(p.named.From[0])), "/"+ending)
 }
 
+// given looks at a shell again, since it may just have become its last command.
+func (p *Program) given() []string {
+	if p.info.IsShell {
+		p.checked = p.table.now() - reuseTime
+		return p.table.find(p.process, maxAncestors).operands().From
+	}
+	return p.operands().From
+}
+
 // WasGiven reports whether p's command line names a path that ends so.
 func (p *Program) WasGiven(ending string) bool {
-	return slices.ContainsFunc(p.operands().From, func(from string) bool { return strings.HasSuffix(from, "/"+ending) })
+	return slices.ContainsFunc(p.given(), func(from string) bool { return strings.HasSuffix(from, "/"+ending) })
+}
+
+// GivenIn returns the names that p's command line has in a directory whose path ends so.
+func (p *Program) GivenIn(ending string) (names []string) {
+	for _, from := range p.given() {
+		if strings.HasSuffix(path.Dir(from), "/"+ending) {
+			names = append(names, path.Base(from))
+		}
+	}
+	return names
 }
 
 // MoveByCopy has p know a copy that it has made just as it knew the original.
