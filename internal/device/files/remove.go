@@ -45,6 +45,7 @@ func (c *Core) remove(p Process, directory Node, name string, isDir bool) error 
 	c.touch(c.parent(e))
 	clears := c.intent.ClearsItsWay(p, e.view())
 	c.guardDeletion(p, e)
+	c.endCopy(e) // That may send its save, which is no sign that it is wanted.
 	c.noteLeaver(p, e)
 	if c.noteUnlink(p, e); !isDir {
 		e.UnsyncedIn = new(c.cfg.Boot)

@@ -1,6 +1,7 @@
 package intent
 
 import (
+	"vouch/internal/device/entry"
 	"vouch/internal/device/habits"
 	"vouch/internal/device/moving"
 	"vouch/internal/device/seen"
@@ -22,7 +23,11 @@ func (j *Judge) Inherit(copied, original tree.File, theirs seen.Sum) {
 	if j.TargetOf(copied).Theirs == theirs {
 		return
 	}
-	j.core.SetOrigin(copied.Key, theirs, j.tick())
+	arrivedNs := j.tick()
+	if entry.VersionOf(original.Saved).Theirs == theirs { // It is no newer here than it was.
+		arrivedNs = original.Saved.ArrivedNs
+	}
+	j.core.SetOrigin(copied.Key, theirs, arrivedNs)
 	if mover := j.birthOf(copied).author; mover != nil && original.Saved != nil {
 		mover.MoveByCopy(j.TargetOf(original), j.TargetOf(copied))
 	}

@@ -2,6 +2,7 @@ package moving
 
 import (
 	"bytes"
+	"cmp"
 
 	"github.com/zeebo/xxh3"
 
@@ -61,7 +62,7 @@ func (m Moves) Create(e tree.File) tree.File {
 		return tree.File{}
 	}
 	if original.Kind == e.Kind && isRecent {
-		m.tie(original, e, record{Link: link{ByRename: true}, Copied: m.versionOf(original), Copier: run, BeganNs: m.Tick()})
+		m.tie(original, e, record{Link: link{ByRename: true}, Copied: m.versionOf(original), Copier: run, BeganNs: m.Tick(), IsUnsent: true})
 		m.Core.State(original.Folder).lastCopy = lastCopy{run, m.Tick()}
 	}
 	return original
@@ -114,7 +115,7 @@ func (m Moves) tieToReads(e tree.File) {
 		}
 		for _, read := range m.Core.State(f).reads.take(saved, xxh3.Hash(e.Place.Name)) {
 			original := m.Core.Get(f.Key(read.file))
-			r := record{Copied: read.version, Copier: read.run, BeganNs: read.atNs, IsUnsure: true}
+			r := record{Copied: read.version, Copier: read.run, BeganNs: read.atNs, IsUnsure: true, IsUnsent: true}
 			if (original.Exists() || original.GetAgreed() != nil) && m.isRecent(read.atNs) && m.isBetter(original, e, r) {
 				r.IsUncopied = !original.Exists() && r.Copied.isComparable(saved) && hasMissed(r.Copied, m.versionOf(original))
 				m.tie(original, e, r)
@@ -282,8 +283,8 @@ func (m Moves) Acknowledged(o tree.Op) {
 	}
 	m.update(o.Key(), func(_ tree.Key, r *record) bool {
 		isPlaceholder := o.Op.Content.GetSize() == 0 && r.Copied.Size > 0
-		if o.Position > r.After && !isPlaceholder && r.Link.ArrivedNs == 0 {
-			r.Link.ArrivedNs = m.Tick()
+		if o.Position > r.After && !isPlaceholder {
+			r.Link.ArrivedNs, r.IsUnsent = cmp.Or(r.Link.ArrivedNs, m.Tick()), false
 		}
 		return true
 	})

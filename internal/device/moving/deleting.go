@@ -79,6 +79,9 @@ func (m Moves) Remove(e tree.File, deleter func() Deleter) (isMoved bool) {
 		m.forget(e.Key)
 		return false
 	}
+	if e.Alive() { // Otherwise nobody has seen two of them.
+		copied = m.renewIfDuplicate(copied, &r)
+	}
 	isSame := copied.Exists() && copied.Draft == nil && m.versionOf(copied).mayEqual(now)
 	if isSame && copied.IsPrivate() && m.Core.Unqueue(e.Key) {
 		m.forget(e.Key)
@@ -89,6 +92,19 @@ func (m Moves) Remove(e tree.File, deleter func() Deleter) (isMoved bool) {
 	m.put(m.Waiting, e.Key, r)
 	m.passOn(e, r)
 	return isSame && by.isMoverOf(r) && m.versionOf(copied).isComparable(now)
+}
+
+// renewIfDuplicate makes a new file of a copy that only replaced its equal. Under the old id, what a colleague does to the seeming duplicate would hit the only copy.
+func (m Moves) renewIfDuplicate(copied tree.File, r *record) tree.File {
+	if !r.IsUnsent || !copied.Exists() || !copied.Alive() || copied.Kind != wire.Kind_FILE || sumOf(copied.Remote.Content) != r.Copied.Sum || !m.versionOf(copied).mayEqual(r.Copied) {
+		return copied
+	} else if ops := m.Core.OpsOf(copied.Key); slices.ContainsFunc(ops, func(o tree.Op) bool { return o.SavesContent() && bytes.Equal(o.Op.Id, copied.Remote.ContentId) }) {
+		return copied // The log has come ahead of the answer.
+	}
+	if renewed := m.Core.Renew(copied.Key); renewed.Key != copied.Key {
+		copied, r.Link.Copy, r.Link.ArrivedNs, r.After, r.Former = renewed, renewed.ID, 0, 0, 0
+	}
+	return copied
 }
 
 // stillHasCopy is false once a copy is gone, or has been made into a private file.

@@ -40,6 +40,7 @@ type record struct {
 	IsRemoved  bool // A program has taken the copy's name.
 	IsUncopied bool // What was deleted has no copy, and must come back.
 	IsEnded    bool // The deletion has left.
+	IsUnsent   bool // The copy was seen to be made, and no op of it has been acknowledged.
 }
 
 func encode(value any) []byte {

@@ -1,0 +1,94 @@
+package files_test
+
+import (
+	"fmt"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"vouch/internal/device/files"
+	"vouch/internal/wire"
+)
+
+func TestAMoveOntoAnEqualFileOutlastsThatOnesDeletion(t *testing.T) {
+	for _, renames := range []bool{true, false} {
+		for _, deletesFirst := range []bool{true, false} {
+			t.Run(fmt.Sprint(renames, "/", deletesFirst), func(t *testing.T) {
+				inBubble(t, func(t *testing.T, s *servers) {
+					m, colleague := s.moverOf("a1")
+					m.archiveIsOpen.Store(true)
+					m.write("../archive/a1", "1")
+					m.wait()
+					duplicate, err := m.Inspect("archive/a1")
+					require.NoError(t, err)
+					m.disconnect()
+					mv := m.as(newEditor())
+					if renames {
+						require.ErrorIs(t, mv.tryRename("job/a1", "../archive/a1", files.Replace), syscall.EXDEV)
+						mv.unlinkName("../archive/a1")
+					}
+					mv.write("../archive/a1", mv.read("job/a1"))
+					mv.unlinkName("job/a1")
+					if !deletesFirst {
+						m.connectToBoth(wire.Permission_WRITE)
+						m.wait()
+						m.disconnect()
+					}
+					s.meta.Commit(archiveID, "b", &wire.Op{Id: []byte("a stale deletion"), Verb: wire.Op_DELETE, File: duplicate.File, Parent: duplicate.Shown.Id, Place: duplicate.Shown.Place})
+					m.connectToBoth(wire.Permission_WRITE)
+					settle(m.member, colleague)
+					require.Equal(t, "1", m.read("../archive/a1"))
+					require.NotContains(t, colleague.tree(), "job/a1")
+					require.NoError(t, m.Audit())
+				})
+			})
+		}
+	}
+}
+
+func TestAnOriginalGoesIfItsWaitingCopyIsDeletedOrSavedAnew(t *testing.T) {
+	for way, change := range map[string]func(m *member, name string){
+		"deleted":    (*member).unlinkName,
+		"saved anew": func(m *member, name string) { waysToSaveAgain["moving away"](m, name, "edited") },
+	} {
+		for _, name := range []string{".a1", "a1"} {
+			t.Run(way+"/"+name, func(t *testing.T) {
+				inBubble(t, func(t *testing.T, s *servers) {
+					m, colleague := s.moverOf(name)
+					m.archiveIsOpen.Store(true)
+					mv := m.tool("mv")
+					require.ErrorIs(t, mv.tryRename("job/"+name, "../archive/"+name, files.NoReplace), syscall.EXDEV)
+					mv.write("../archive/"+name, mv.read("job/"+name))
+					mv.unlinkName("job/" + name)
+					change(m.member, "../archive/"+name)
+					time.Sleep(time.Minute)
+					require.Equal(t, tree{"job": "/"}, colleague.tree())
+				})
+			})
+		}
+	}
+}
+
+func TestAMovedFileIsNoNewsToThoseWhoReadWhatItReplaces(t *testing.T) {
+	inBubble(t, func(t *testing.T, s *servers) {
+		m, _ := s.moverOf("a1")
+		m.archiveIsOpen.Store(true)
+		m.write("../archive/final", "old")
+		m.wait()
+		m.tool("cp").read("../archive/final")
+		time.Sleep(time.Second)
+		mv := m.tool("mv")
+		require.ErrorIs(t, mv.tryRename("job/a1", "../archive/final", files.Replace), syscall.EXDEV)
+		mv.unlinkName("../archive/final")
+		mv.write("../archive/final", mv.read("job/a1"))
+		mv.unlinkName("job/a1")
+		mv.exit()
+		m.wait()
+		m.shell().write("../archive/final", "third")
+		m.wait()
+		time.Sleep(time.Minute)
+		require.Zero(t, m.Status().Conflicts)
+	})
+}
