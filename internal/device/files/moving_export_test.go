@@ -7,8 +7,10 @@ func (c *Core) PretendSixthReleaseMoves() {
 	const stored = 26
 	c.locked(func() {
 		for _, f := range c.all {
-			for _, id := range c.lastParts(movingTable.in(f)) {
-				c.index.Put(movingTable.in(f, id), bytes.Clone(c.index.Get(movingTable.in(f, id))[:stored]))
+			for _, t := range []table{movingTable, movedTable} {
+				for _, id := range c.lastParts(t.in(f)) {
+					c.index.Put(t.in(f, id), bytes.Clone(c.index.Get(t.in(f, id))[:stored]))
+				}
 			}
 		}
 		c.deleteAll(copiedTable.key())

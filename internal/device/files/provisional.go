@@ -1,7 +1,6 @@
 package files
 
 import (
-	"vouch/internal/device/entry"
 	"vouch/internal/device/settle"
 	"vouch/internal/device/timings"
 )
@@ -34,16 +33,8 @@ func (c *Core) awaitsItsJob(e *file) bool {
 func (c *Core) stopWaiting() {
 	for k := range c.due {
 		if e := c.get(k); e != nil && c.intent.AwaitedJob(e.view()) != nil {
-			c.keepIfPrivate(e)
+			c.intent.KeepIfPrivate(e.view())
 		}
 	}
 	c.intent.Copiers().End()
-}
-
-// keepIfPrivate ends the wait of a new file whose job was cut off. Keeping them all would leave a person to accept every interrupted copy.
-func (c *Core) keepIfPrivate(e *file) {
-	if e.exists() && e.Agreed == nil && e.Sharing == entry.Sharing_BY_RULES && c.rules.SoundsPrivate(e.view()) {
-		e.Ignored = true
-		c.save(e)
-	}
 }

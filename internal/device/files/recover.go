@@ -266,7 +266,7 @@ func (c *Core) recoverEntry(r *recovery, e *file) {
 	if r.stale {
 		c.abandonUnsent(e)
 	} else if e.Turn != 0 {
-		c.keepIfPrivate(e)
+		c.intent.KeepIfPrivate(e.view())
 	}
 	var kept []*entry.Stored
 	wasWhole := e.LastWhole() != nil
@@ -427,7 +427,7 @@ func (c *Core) recoverDraft(n *node, found *content.Recovered) {
 	}
 	c.locked(func() {
 		if w := n.work; w != nil && habits.BringsTrees.Of(string(w.Writer)) && (found.Version != nil || found.Marked && !w.Unmarked) {
-			c.keepIfPrivate(c.entryOf(n))
+			c.intent.KeepIfPrivate(c.entryOf(n).view())
 		}
 		switch w := n.work; {
 		case w == nil: // It was a journal, and went with its database.

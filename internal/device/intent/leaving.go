@@ -3,6 +3,7 @@ package intent
 import (
 	"slices"
 
+	"vouch/internal/device/entry"
 	"vouch/internal/device/habits"
 	"vouch/internal/device/settle"
 	"vouch/internal/device/sharing"
@@ -64,4 +65,11 @@ func (j *Judge) AwaitsCopiersEnd(e tree.File) bool {
 	}
 	j.await(e.Ino(), settle.Unpack, waiting.Lineage)
 	return true
+}
+
+// KeepIfPrivate ends the wait of a new file whose job was cut off. Keeping them all would leave a person to accept every interrupted copy.
+func (j *Judge) KeepIfPrivate(e tree.File) {
+	if e.Exists() && e.Agreed == nil && e.Sharing == entry.Sharing_BY_RULES && j.rules.SoundsPrivate(e) {
+		j.core.SetIgnored(e.Key, true)
+	}
 }

@@ -163,7 +163,7 @@ func (m Moves) tie(original, copied tree.File, r record) record {
 
 func (m Moves) pointAt(copied tree.File, r record) record {
 	ops := m.ops(copied.Key)
-	r.IsRemoved, r.Former = false, 0
+	r.IsRemoved, r.Former, r.LastSum = false, 0, 0
 	if r.Link.Folder, r.Link.Copy, r.After = copied.Folder.Id, copied.ID, ops.Last; m.versionOf(copied).mayEqual(r.Copied) && copied.Unsent == nil && copied.Draft == nil {
 		r.After = max(ops.LastSave, 1) - 1
 	}
@@ -283,8 +283,8 @@ func (m Moves) Acknowledged(o tree.Op) {
 	}
 	m.update(o.Key(), func(_ tree.Key, r *record) bool {
 		isPlaceholder := o.Op.Content.GetSize() == 0 && r.Copied.Size > 0
-		if o.Position > r.After && !isPlaceholder {
-			r.Link.ArrivedNs, r.IsUnsent = cmp.Or(r.Link.ArrivedNs, m.Tick()), false
+		if (o.Position > r.After || r.IsEnded) && !isPlaceholder {
+			r.Link.ArrivedNs, r.IsUnsent, r.LastSum = cmp.Or(r.Link.ArrivedNs, m.Tick()), false, sumOf(o.Op.Content)
 		}
 		return true
 	})

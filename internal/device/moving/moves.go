@@ -95,7 +95,7 @@ func (m Moves) isIdle() bool { return len(m.Core.Folders()) < 2 }
 
 // find returns the record by which an entry's deletion waits. One that was replaced and not removed may have a copy too.
 func (m Moves) find(e tree.File) record {
-	if m.isIdle() || e.Entry == nil {
+	if e.Entry == nil || m.isIdle() && !m.Parks(e.Key) {
 		return record{}
 	}
 	r, table, found := m.recorded(e.Key)
@@ -118,7 +118,7 @@ func (m Moves) fateOf(r record) Fate {
 		return Unwanted
 	case r.Link.ArrivedNs != 0:
 		return Arrived
-	case k.Folder == nil:
+	case k.Folder == nil, r.Link.IsResumed && !k.Folder.Member:
 		return Lost
 	case r.Link.IsResumed && m.Core.IsInDoubt(k.Folder):
 		return Leaving
@@ -127,7 +127,7 @@ func (m Moves) fateOf(r record) Fate {
 	facts := Copy{Queued: m.ops(k).LastSave > r.After, Removed: r.IsRemoved && !e.Exists() && e.GetAgreed() == nil}
 	if e.Exists() {
 		facts.Unsent, facts.RuledOut = e.Unsent != nil || e.Draft != nil || e.Saved == nil, m.Core.IsRuledOut(k)
-		facts.Landed = e.IsRoot() || e.Alive() && (e.IsDir() || !facts.Queued && r.Copied.Sum != 0 && sumOf(e.Remote.Content) == r.Copied.Sum)
+		facts.Landed = e.IsRoot() || e.Alive() && (e.IsDir() || !facts.Queued && r.isOfCopy(sumOf(e.Remote.Content)))
 		facts.Queued = facts.Queued || e.Unsent != nil && e.Turn != 0 || !facts.RuledOut && m.Core.IsBeingJudged(k)
 	} else if e.GetAgreed() != nil { // A save may be about to fill its name.
 		facts.Unsent = true // Its deletion may wait in turn, so it holds up no folder.
@@ -190,8 +190,9 @@ func (m Moves) Parks(k tree.Key) bool {
 
 // Resume runs as a deletion that the servers have lost is queued again. It reports whether that is parked, since they may have lost the copy too.
 func (m Moves) Resume(original tree.Key) bool {
+	m.upgrade()
 	r, _ := m.in(m.Idle, original)
-	if copied := m.keyOf(r); !r.IsEnded || copied.Folder == nil || m.Core.WasDeletedHere(copied) {
+	if copied := m.keyOf(r); !r.IsEnded || copied.Folder != nil && m.Core.WasDeletedHere(copied) {
 		return false
 	}
 	r.Link.ArrivedNs, r.Link.IsResumed, r.IsEnded, r.After = 0, true, false, 0
@@ -201,7 +202,7 @@ func (m Moves) Resume(original tree.Key) bool {
 
 // Changed follows each change to an entry, which may be either end of a move.
 func (m Moves) Changed(e tree.File) {
-	if m.isIdle() {
+	if m.isIdle() && !m.ops(e.Key).IsParked { // Its copy's folder may have gone.
 		return
 	}
 	ops := m.ops(e.Key)

@@ -41,6 +41,12 @@ type record struct {
 	IsUncopied bool // What was deleted has no copy, and must come back.
 	IsEnded    bool // The deletion has left.
 	IsUnsent   bool // The copy was seen to be made, and no op of it has been acknowledged.
+
+	LastSum uint64 // Of the copy's last acknowledged save. It may have been edited since the move.
+}
+
+func (r record) isOfCopy(sum uint64) bool {
+	return sum != 0 && (sum == r.Copied.Sum || sum == r.LastSum)
 }
 
 func encode(value any) []byte {

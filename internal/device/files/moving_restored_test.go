@@ -1,0 +1,81 @@
+package files_test
+
+import (
+	"context"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"vouch/internal/meta/folder"
+	"vouch/internal/wire"
+)
+
+func TestARestoreThatLacksAMovesFolderKeepsTheOriginal(t *testing.T) {
+	inBubble(t, func(t *testing.T, s *servers) {
+		m, colleague := s.moverOf("a1")
+		m.moveAndRestore(colleague)
+		m.connect()
+		colleague.connect()
+		time.Sleep(time.Minute)
+		require.Equal(t, "1", colleague.tree()["job/a1"])
+	})
+}
+
+func TestAMoveIsSentAgainThoughItsEditedCopyGoesFirst(t *testing.T) {
+	for _, wasSixthRelease := range []bool{false, true} {
+		t.Run(fmt.Sprint(wasSixthRelease), func(t *testing.T) {
+			inBubble(t, func(t *testing.T, s *servers) {
+				m, colleague := s.moverOf("a1", "b2")
+				m.moveAndRestore(colleague, func() { m.write("../archive/job/a1", "edited") })
+				if wasSixthRelease {
+					m.PretendSixthReleaseMoves()
+				}
+				m.online.Store(true)
+				m.setFolders(wire.Permission_WRITE)
+				require.NoError(t, m.LearnSnapshot(archiveID, func([]byte) (*wire.SnapshotReply, error) {
+					return folder.Snapshot(s.meta.View(), &wire.SnapshotRequest{Folder: archiveID})
+				}))
+				m.commitAllOfArchive()
+				m.connectToBoth(wire.Permission_WRITE)
+				colleague.connect()
+				time.Sleep(time.Minute)
+				require.Empty(t, colleague.tree())
+			})
+		})
+	}
+}
+
+func (m *mover) commitAllOfArchive() {
+	m.SetConnected(true)
+	for range 10 {
+		ctx, cancel := context.WithTimeout(m.t.Context(), time.Second)
+		if request, err := m.NextCommit(ctx); err == nil {
+			require.EqualValues(m.t, archiveID, request.Folder)
+			outcomes, added := m.servers.meta.Commit(archiveID, m.name, request.Ops...)
+			require.NoError(m.t, m.Learn(&wire.Update{Folder: archiveID, Revisions: added}))
+			m.FinishCommit(request, &wire.CommitReply{Outcomes: outcomes})
+		}
+		cancel()
+	}
+}
+
+func TestAMoveOfTheSixthReleaseKeepsTheOriginalIfARestoreLosesItsCopy(t *testing.T) {
+	inBubble(t, func(t *testing.T, s *servers) {
+		m, colleague := s.moverOf("a1")
+		m.moveAndRestore(colleague, func() {
+			_, err := m.Evict("archive/job/a1", nil)
+			require.NoError(t, err)
+		})
+		m.setFolders(wire.Permission_WRITE)
+		require.NoError(t, m.LearnSnapshot(folderID, func([]byte) (*wire.SnapshotReply, error) {
+			defer m.PretendSixthReleaseMoves()
+			return folder.Snapshot(s.meta.View(), &wire.SnapshotRequest{Folder: folderID})
+		}))
+		m.connectToBoth(wire.Permission_WRITE)
+		colleague.connect()
+		time.Sleep(time.Minute)
+		require.Equal(t, "1", colleague.tree()["job/a1"])
+	})
+}
