@@ -1,10 +1,15 @@
 package files_test
 
 import (
+	"errors"
+	"fmt"
+	"os"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"vouch/internal/testbed/known"
 )
 
 func TestCopiesOfWhatStaysStayToo(t *testing.T) {
@@ -18,7 +23,7 @@ func TestCopiesOfWhatStaysStayToo(t *testing.T) {
 		for _, name := range []string{".env(1)", "id_rsa(1)", "id_rsa.1", "id_rsa.bak.1", ".netrc.1"} {
 			a.write(name, "secret")
 		}
-		for _, directory := range []string{".aws-sam", ".sshd", "tmp"} {
+		for _, directory := range []string{".aws-sam", ".sshd", "tmp", ".tmpl", ".staging"} {
 			a.mkdir(directory)
 			a.write(directory+"/settings", "work")
 			requireNoLeak(a, b)
@@ -43,17 +48,62 @@ func TestALostIndexRemembersDeletedRulesForNewNames(t *testing.T) {
 }
 
 func TestAFileThatSoundsPrivateAwaitsItsCopiersEnd(t *testing.T) {
-	inBubble(t, func(t *testing.T, s *servers) {
-		a, b := s.join("a"), s.join("b")
-		tar := a.tool("tar")
-		tar.write("server.key", "secret")
-		tar.write("site.pem", "work")
-		tar.write("main", "work")
-		time.Sleep(time.Minute)
-		require.Equal(t, "work", b.read("main"))
-		tar.write(rulesName, "*.key\n")
-		tar.exit()
-		requireNoLeak(a, b)
-		require.Equal(t, "work", b.read("site.pem"))
-	})
+	for _, takes := range []time.Duration{50 * time.Second, 2 * time.Minute} {
+		t.Run(takes.String(), func(t *testing.T) {
+			inBubble(t, func(t *testing.T, s *servers) {
+				a, b := s.join("a"), s.join("b")
+				tar := a.tool("tar")
+				tar.write("site.pem", "work")
+				tar.write("done", "yes")
+				tar.write("server.key", "secret")
+				time.Sleep(takes)
+				tar.write(rulesName, "*.key\n")
+				tar.exit()
+				time.Sleep(time.Minute)
+				require.Equal(t, []string{"site.pem=work", "done=yes"}, s.story()[:2])
+				var fault error
+				if b.tree()["server.key"] != "" {
+					fault = errors.New("the key left")
+				}
+				if takes > time.Minute {
+					known.Fails(t, "the key left", fault)
+				} else {
+					require.NoError(t, fault)
+				}
+			})
+		})
+	}
+}
+
+func TestWhatIsBuiltOrBlankedInStepsLeavesInNone(t *testing.T) {
+	for name, work := range map[string]func(*member){
+		"appends to a hidden name": func(m *member) {
+			for range 60 {
+				m.open(".dump", os.O_WRONLY|os.O_CREATE|os.O_APPEND).write("secret").sync().close()
+				time.Sleep(50 * time.Millisecond)
+			}
+			m.rename(".dump", "dump.key")
+		},
+		"rewrites of a copy": func(m *member) {
+			for i := range 30 {
+				m.write("doc", m.read("a.key")+fmt.Sprint("secret", i))
+				time.Sleep(100 * time.Millisecond)
+			}
+			m.write("doc", "blank")
+		},
+		"an edit of a fsynced copy": func(m *member) {
+			m.read("a.key")
+			m.open("doc", overwrite).write("secret").sync().close()
+			m.open("doc", os.O_WRONLY).write("blank!").sync().close()
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			inBubble(t, func(t *testing.T, s *servers) {
+				a, b := withSecrets(s)
+				work(a.program())
+				requireNoLeak(a, b)
+				require.Empty(t, a.quarantined())
+			})
+		})
+	}
 }

@@ -69,19 +69,10 @@ func (v forMoves) DraftSize(k tree.Key) (size uint64, hasDraft bool) {
 	return 0, false
 }
 
-func (v forMoves) Renew(k tree.Key) tree.File {
-	c, e := v.c, v.file(k)
-	if c.rules.Ignores(e.view(), e.Place) {
-		return e.view()
-	}
-	twin := c.split(e)
-	twin.Sharing = entry.Sharing_ACCEPTED
-	if c.publish(e, true); v.IsQueued(k) {
-		deletion := v.LastOp(k).Owner.(*op)
-		c.changeOp(deletion, func() { deletion.Op.Moved = deletion.Op.Verb == wire.Op_DELETE })
-	}
-	c.publish(twin, true)
-	return twin.view()
+func (v forMoves) SendAgain(k tree.Key) {
+	v.file(k).Unsent = &entry.Unsent{Op: v.c.newOpID()}
+	v.c.save(v.file(k))
+	v.c.publish(v.file(k), true)
 }
 
 func (v forMoves) Release(k tree.Key, fate moving.Fate) {

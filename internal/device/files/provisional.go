@@ -16,11 +16,8 @@ func (c *Core) awaitsItsJob(e *file) bool {
 	now := c.cfg.Stopwatch()
 	switch wait, isDue := c.due[e.key]; {
 	case wait.Change != nil:
-	case isDue && c.intent.AwaitsCopiersEnd(e.view()):
-		c.setTurn(e, 0)
-		fallthrough
-	case !isDue, now.Sub(waiting.Made) < timings.Unpacking && c.rules.AreBeingWritten(e.view()):
-		c.settleAt(e.key, settle.Wait{Until: waiting.Deadline(now, timings.ShortStep), Change: c.intent.AwaitedJob(e.view())})
+	case !isDue, c.intent.AwaitsCopiersEnd(e.view()), now.Sub(waiting.Made) < timings.Unpacking && c.rules.AreBeingWritten(e.view()):
+		c.settleAt(e.key, settle.Wait{Until: waiting.Deadline(now, timings.ShortStep), Change: waiting})
 	default:
 		c.intent.EndWait(e.view())
 		delete(c.due, e.key)

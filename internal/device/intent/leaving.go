@@ -57,13 +57,13 @@ func (j *Judge) mayAwaitJob(e tree.File, w *Draft) bool {
 		slices.ContainsFunc(w.writers, func(p Process) bool { return j.sources.MayFeed(j.Program(p), e.Folder.Key(e.Place.Directory), true) })
 }
 
-// AwaitsCopiersEnd begins anew the wait of a file that sounds private, if only time has ended that. Its copier may yet bring its rules.
+// AwaitsCopiersEnd lengthens the wait of a file that sounds private, if only time has ended that. Its copier may yet bring its rules.
 func (j *Judge) AwaitsCopiersEnd(e tree.File) bool {
 	waiting, now := j.AwaitedJob(e), j.cfg.Stopwatch()
-	if e.Agreed != nil || waiting.Step != settle.Unpack || now.Sub(waiting.Made) < timings.Unpacking || !j.rules.SoundsPrivate(e) || sharing.IsPublicName(string(e.Place.Name)) {
+	if e.Agreed != nil || waiting.Step != settle.Unpack || waiting.SoundsPrivate || now.Sub(waiting.Made) < timings.Unpacking || !j.rules.SoundsPrivate(e) || sharing.IsPublicName(string(e.Place.Name)) {
 		return false
 	}
-	j.await(e.Ino(), settle.Unpack, waiting.Lineage)
+	waiting.SoundsPrivate = true
 	return true
 }
 

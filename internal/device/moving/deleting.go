@@ -80,7 +80,7 @@ func (m Moves) Remove(e tree.File, deleter func() Deleter) (isMoved bool) {
 		return false
 	}
 	if e.Alive() { // Otherwise nobody has seen two of them.
-		copied = m.renewIfDuplicate(copied, &r)
+		m.sendIfDuplicate(copied, &r)
 	}
 	isSame := copied.Exists() && copied.Draft == nil && m.versionOf(copied).mayEqual(now)
 	if isSame && copied.IsPrivate() && m.Core.Unqueue(e.Key) {
@@ -94,17 +94,16 @@ func (m Moves) Remove(e tree.File, deleter func() Deleter) (isMoved bool) {
 	return isSame && by.isMoverOf(r) && m.versionOf(copied).isComparable(now)
 }
 
-// renewIfDuplicate makes a new file of a copy that only replaced its equal. Under the old id, what a colleague does to the seeming duplicate would hit the only copy.
-func (m Moves) renewIfDuplicate(copied tree.File, r *record) tree.File {
-	if !r.IsUnsent || !copied.Exists() || !copied.Alive() || copied.Kind != wire.Kind_FILE || sumOf(copied.Remote.Content) != r.Copied.Sum || !m.versionOf(copied).mayEqual(r.Copied) {
-		return copied
-	} else if ops := m.Core.OpsOf(copied.Key); slices.ContainsFunc(ops, func(o tree.Op) bool { return o.SavesContent() && bytes.Equal(o.Op.Id, copied.Remote.ContentId) }) {
-		return copied // The log has come ahead of the answer.
+// sendIfDuplicate gives an op to a copy that only replaced its equal. A colleague may have deleted or changed that meanwhile.
+func (m Moves) sendIfDuplicate(copied tree.File, r *record) {
+	if !r.IsUnsent || !copied.Exists() || copied.Agreed == nil || copied.Kind != wire.Kind_FILE || !m.versionOf(copied).mayEqual(r.Copied) ||
+		copied.Saved == nil || sumOf(copied.Saved.Content) != r.Copied.Sum {
+		return
 	}
-	if renewed := m.Core.Renew(copied.Key); renewed.Key != copied.Key {
-		copied, r.Link.Copy, r.Link.ArrivedNs, r.After, r.Former = renewed, renewed.ID, 0, 0, 0
+	if ops := m.ops(copied.Key); ops.LastSave == 0 && copied.Unsent == nil {
+		r.Link.ArrivedNs, r.After = 0, ops.Last
+		m.Core.SendAgain(copied.Key)
 	}
-	return copied
 }
 
 // stillHasCopy is false once a copy is gone, or has been made into a private file.

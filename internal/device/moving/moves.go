@@ -51,8 +51,8 @@ type Core interface {
 	Inherit(copied, original tree.File, theirs seen.Sum)
 	// Unqueue takes back a file's saves, and reports whether none had left.
 	Unqueue(tree.Key) bool
-	// Renew deletes a file and creates it again, unless a rule would keep a new one here. It returns what has its name.
-	Renew(tree.Key) tree.File
+	// SendAgain queues a save of the bytes that a file has on the servers.
+	SendAgain(tree.Key)
 	// Release sends a parked deletion.
 	Release(tree.Key, Fate)
 	// TakeBack has a folder's parked deletions wait outside its queue again.

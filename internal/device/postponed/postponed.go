@@ -66,6 +66,7 @@ type save struct {
 	turn    uint64 // Zero once it holds up nothing.
 	kept    time.Time
 	feeder  uint64 // As intent.Judge.Feeder said.
+	isWhole bool   // The next save was not built on it, and its name is no working one.
 	scratch bool   // It goes with its deletion, as a lock or a working copy does.
 }
 
@@ -104,7 +105,12 @@ func (p *Saves) Keep(e tree.File, at *wire.Place, isCopiedDatabase bool) {
 	} else if e.Saved.Doubt.GetReason() != "" && !e.Unsent.Synced {
 		return // Its program did not finish it.
 	}
-	turn, isKept := p.admit(e, at)
+	feeder, isEdited := p.cfg.Intent.Feeder(e), e.Draft != nil && !e.Draft.Truncated
+	if feeder != 0 && (isEdited || !e.Unsent.Synced) {
+		return // The next step may be taking a secret out of it.
+	}
+	isWhole := !isEdited && !p.isWorking(e, at)
+	turn, isKept := p.admit(e, at, isWhole)
 	if !isKept {
 		return
 	}
@@ -114,7 +120,7 @@ func (p *Saves) Keep(e tree.File, at *wire.Place, isCopiedDatabase bool) {
 		Temporary: temporary || isCopiedDatabase,
 		Step:      !e.Unsent.Synced && !isCopiedDatabase && (!e.Ignored || job != nil && p.cfg.Stopwatch().Sub(job.Made) < timings.Unpacking),
 	})
-	if s.scratch, s.feeder = temporary, p.cfg.Intent.Feeder(e); s.feeder != 0 {
+	if s.scratch, s.isWhole, s.feeder = temporary, isWhole, feeder; feeder != 0 {
 		p.cfg.Index.Put(p.feederKey(s), binary.AppendUvarint(nil, s.feeder))
 	}
 }
@@ -132,18 +138,19 @@ func (p *Saves) isWorking(e tree.File, at *wire.Place) bool {
 	return sharing.IsWorkingName(string(at.Name), false) || p.cfg.Intent.HasUniqueName(e)
 }
 
-// IsOverdue reports a new file whose saves have gone on for longer than the steps of one save take. It has its name for good, and waits no more.
+// IsOverdue reports a new file that has been saved anew for longer than the steps of one save take. It has its name for good, and waits no more.
 func (p *Saves) IsOverdue(e tree.File) bool {
 	if len(p.byFile) == 0 || e.Agreed != nil || !e.Exists() || e.Saved.GetContent().GetSize() == 0 {
 		return false
 	}
 	saves := p.byPlace[spotOf(e.Folder, e.Place)]
-	return len(saves) > 0 && saves[len(saves)-1].kept.Sub(saves[0].kept) >= timings.Scripted && !p.isWorking(e, e.Place) && !p.cfg.Rules.AreBeingWritten(e)
+	first := slices.IndexFunc(saves, func(s *save) bool { return s.isWhole })
+	return first >= 0 && saves[len(saves)-1].isWhole && saves[len(saves)-1].kept.Sub(saves[first].kept) >= timings.Scripted && !p.cfg.Rules.AreBeingWritten(e)
 }
 
-// admit takes every save but a working file's. That may be a mere step unless it was fsynced, and holds up its folder only briefly.
-func (p *Saves) admit(e tree.File, at *wire.Place) (turn uint64, isKept bool) {
-	if e.Ignored || !p.isWorking(e, at) {
+// admit takes every whole save, and all that wait for rules. Any other may be a mere step unless it was fsynced, and holds up its folder only briefly.
+func (p *Saves) admit(e tree.File, at *wire.Place, isWhole bool) (turn uint64, isKept bool) {
+	if e.Ignored || isWhole {
 		return e.Turn, true
 	}
 	turn, earlier, used := e.Turn, p.near(e, at), uint64(0)

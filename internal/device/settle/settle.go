@@ -45,6 +45,8 @@ type Evidence struct {
 	Step Step
 	Knew bool // The program has read or saved the file, so it may hold a document to write.
 	Job  seen.Job
+	// SoundsPrivate is true of an unpacked file whose name is one that rules often match.
+	SoundsPrivate bool
 }
 
 // Wait returns how long the change waits in all.
@@ -56,6 +58,8 @@ func (e Evidence) Wait() time.Duration {
 		return timings.Rendering
 	case (e.Step == Backup || e.Step == Rewrite) && e.Job == seen.Working:
 		return timings.Scripted
+	case e.Step == Unpack && e.Job != seen.Over && e.SoundsPrivate:
+		return timings.UnpackingPrivate
 	case e.Step == Unpack && e.Job != seen.Over:
 		return timings.Unpacking
 	case e.Job == seen.Over && e.Step >= Clear, e.Job == seen.Resting && e.Step == Move && !e.Knew:

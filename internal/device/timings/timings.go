@@ -42,6 +42,8 @@ const (
 	Scripted = 2 * time.Second
 	// Unpacking covers a job whose later files may keep an earlier one back: a project's rules, or a database's journal.
 	Unpacking = 8 * time.Second
+	// UnpackingPrivate is the same for a file whose name sounds private. It has an end, since the folder's later changes wait too.
+	UnpackingPrivate = time.Minute
 	// LostRace is the longest that a save which has lost a race keeps its name.
 	LostRace = 2 * time.Second
 )
