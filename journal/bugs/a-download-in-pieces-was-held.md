@@ -1,4 +1,4 @@
-# A download in pieces was held, and then got EDQUOT
+# A download in pieces is held, and then gets EDQUOT
 
 **Found by** a tester, a model.
 
@@ -6,6 +6,6 @@
 
 **Cause.** Any content of no known format counted as possibly whole.
 
-**Fix.** Not content of the very same size that begins with zeros. The cut file is still marked until its end has come.
+**Tried, and undone.** Content of the very same size that begins with zeros was no longer taken for whole. A tester, a model, then showed that this spread poison: over a file on demand, the first piece was not held, and so ended the pending check of the zeros before it, which left unmarked. The rule may apply only where no such check is pending.
 
-**Test.** `TestReservedRoomIsNoWholeFile`, and `reports/download-in-pieces-is-held-and-gets-edquot`.
+**Tests.** `reports/download-in-pieces-is-held-and-gets-edquot` is marked. `transfers/cut-archive-replaces-a-whole-one-on-demand` guards against the poison.

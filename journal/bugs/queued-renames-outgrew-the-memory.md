@@ -6,6 +6,8 @@
 
 **Fix.** Every change of names or attributes asks, where it asks whether the index can be written. Deletions go on: they are bounded by the files that exist.
 
+**Wrong guess.** At first both had one limit. A tester showed that this failed the rename that ends a save, or puts its backup back. Names now have an eighth more.
+
 **Cost.** Each such call takes the core's lock once more.
 
-**Test.** `conceded/queued-renames-outgrow-the-memory`.
+**Tests.** `TestASaveThatHasBegunCanEndThoughTheQueueIsFull`, and `conceded/queued-renames-outgrow-the-memory`.

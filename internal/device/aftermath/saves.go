@@ -98,5 +98,9 @@ func (w *Watch) shapeOnServers(ctx context.Context, f *tree.Folder, c *wire.Cont
 	if first == nil {
 		return held.Unseen, err
 	}
-	return held.ShapeOf(first, first.Size()).AsStartOf(int64(c.Size)), nil
+	shape := held.ShapeOf(first, first.Size())
+	if c.Size > wire.BlockSize {
+		shape.End = format.Unknown
+	}
+	return shape, nil
 }

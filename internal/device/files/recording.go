@@ -108,10 +108,11 @@ func (c *Core) Refusal(deletes bool) syscall.Errno {
 	return rounds.ErrnoOf(c.index.Sync()) // The next round may be a second away, and the disk well again.
 }
 
+// isQueueFull leaves a margin past admitSave, in which saves that have begun can end or be undone.
 func (c *Core) isQueueFull() bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return c.admitSave() != nil
+	return c.queueExceeds(c.cfg.QueueMemory + c.cfg.QueueMemory/8)
 }
 
 func (c *Core) setHalted(halted bool) {

@@ -14,11 +14,13 @@ import (
 
 // admitSave refuses what would have the client killed for lack of memory, and again at each start.
 func (c *Core) admitSave() error {
-	if c.cfg.QueueMemory > 0 && c.outbox.Weight()+c.postponed.Weight() > c.cfg.QueueMemory {
+	if c.queueExceeds(c.cfg.QueueMemory) {
 		return syscall.ENOSPC
 	}
 	return nil
 }
+
+func (c *Core) queueExceeds(n int64) bool { return n > 0 && c.outbox.Weight()+c.postponed.Weight() > n }
 
 // examineAgain is how long a save that was found sound is trusted, while its file counts as damaged.
 const examineAgain = time.Minute

@@ -21,9 +21,7 @@ type Shape struct {
 	head string
 	// isBlank has zeros at both ends, as room that was reserved and never filled does.
 	isBlank bool
-	// beginsBlank has them where a format would show.
-	beginsBlank bool
-	isList      bool // It is text, and could be a manifest.
+	isList  bool // It is text, and could be a manifest.
 }
 
 // ShapeOf finds no format in what cannot be read.
@@ -42,16 +40,7 @@ func shapeBy(check func(io.ReaderAt, int64) (format.Finding, error), r io.Reader
 	if err == nil && (found.Format != "" || size < format.Telling) {
 		head, _ = io.ReadAll(io.NewSectionReader(r, 0, min(size, format.Telling)))
 	}
-	beginsBlank := found.Format == "" && size > 0 && hasZerosAt(r, 0, size)
-	return Shape{found, size, string(head), beginsBlank && hasZerosAt(r, max(0, size-blankSpan), size), beginsBlank, isList(r, size)}
-}
-
-// AsStartOf takes the shape of a file's first bytes for that of the file, which has some size and may be whole.
-func (s Shape) AsStartOf(size int64) Shape {
-	if size > s.size {
-		s.size, s.End = size, format.Unknown
-	}
-	return s
+	return Shape{found, size, string(head), found.Format == "" && size > 0 && hasZerosAt(r, 0, size) && hasZerosAt(r, max(0, size-blankSpan), size), isList(r, size)}
 }
 
 const (
@@ -122,8 +111,7 @@ func (s Shape) MaySpoil(size int64) bool {
 // Spoils reports a cut file in the place of one that may be whole.
 func (s Shape) Spoils(old Shape) bool {
 	if s.End == format.Cut {
-		isFilledIn := old.beginsBlank && old.size == s.size // Its room was reserved, and its first piece has only now come.
-		return old.size > 0 && old.End != format.Cut && !isFilledIn
+		return old.size > 0 && old.End != format.Cut
 	} else if s.isBlank && s.size == emptyTar && old.Format == "tar" {
 		return false
 	}

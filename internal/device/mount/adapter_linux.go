@@ -214,9 +214,7 @@ func (a *adapter) Link(_ <-chan struct{}, in *fuse.LinkIn, name string, out *fus
 
 func (a *adapter) Unlink(_ <-chan struct{}, in *fuse.InHeader, name string) fuse.Status {
 	defer a.notices.changed(in.NodeId, name)
-	if attr, _ := a.core.NodeAt(nodeOf(in.NodeId), name); attr.Links > 1 {
-		defer a.noteName(attr.Node)
-	}
+	defer a.keepNamed(nodeOf(in.NodeId), name)()
 	return status(a.core.Unlink(a.processes.Owner(in.Pid), nodeOf(in.NodeId), name))
 }
 
@@ -234,6 +232,7 @@ func (a *adapter) Rename(_ <-chan struct{}, in *fuse.RenameIn, from, to string) 
 	if !known {
 		return fuse.EINVAL
 	}
+	defer a.keepNamed(nodeOf(in.Newdir), to)()
 	err := a.core.Rename(a.processes.Owner(in.Pid), nodeOf(in.NodeId), from, nodeOf(in.Newdir), to, mode)
 	a.notices.changed(in.NodeId, from)
 	a.notices.changed(in.Newdir, to)
@@ -251,6 +250,14 @@ func (a *adapter) noteMove(directory vfs.Node, name string) {
 	if attr, found := a.core.NodeAt(directory, name); found {
 		a.known.Found(directory, name, attr, 0)
 	}
+}
+
+// keepNamed runs before a name is taken from its node, and what it returns afterwards.
+func (a *adapter) keepNamed(directory vfs.Node, name string) func() {
+	if attr, _ := a.core.NodeAt(directory, name); attr.Links > 1 {
+		return func() { a.noteName(attr.Node) }
+	}
+	return func() {}
 }
 
 // noteName gives the ledger, which has one name for each node, one that still leads there.

@@ -78,14 +78,15 @@ func (m *Mount) takeOver() bool {
 		return errors.Is(err, unix.ENOENT)
 	})
 	files := m.known.Files()
-	m.legacy.lost = ledger.Revive(m.core, m.legacy.names, files, m.known.Seamless)
+	var changed map[vfs.Node]bool
+	m.legacy.lost, changed = ledger.Revive(m.core, m.legacy.names, files, m.known.Seamless)
 	for _, f := range files {
 		if m.legacy.lost[f.Handle] {
 			m.known.Lose(f.Handle)
 		}
 	}
 	for _, n := range m.legacy.names {
-		if !m.known.Seamless && !n.IsDir { // Its pages may hold writes that the crash undid.
+		if !m.known.Seamless && !n.IsDir || changed[n.Node] { // Its pages may hold writes that the crash undid.
 			m.InvalidateNode(n.Node)
 		}
 	}

@@ -1,9 +1,10 @@
 package tree
 
 import (
-	"cmp"
 	"io/fs"
 	"time"
+
+	"github.com/zeebo/xxh3"
 
 	"vouch/internal/device/content"
 	"vouch/internal/device/entry"
@@ -29,7 +30,7 @@ func Describe(kind wire.Kind, saved *entry.Stored, ctime int64) vfs.Attr {
 // DescribeEntry describes its last save.
 func DescribeEntry(e File) vfs.Attr {
 	attr := Describe(e.Kind, e.Saved, e.Ctime())
-	attr.Inode, attr.SinceNs = e.Ino(), cmp.Or(e.Saved.GetCtimeNs(), e.Saved.GetArrivedNs())
+	attr.Inode, attr.Digest = e.Ino(), int64(xxh3.Hash(e.Saved.GetContent().GetHashes()))
 	if e.TouchedNs != 0 {
 		attr.Mtime = time.Unix(0, e.TouchedNs)
 	}

@@ -4,14 +4,15 @@ import "cmp"
 
 // Stamp tells some bytes of a node from others, in any run of the client.
 type Stamp struct {
-	Inode         uint64
-	Size, SinceNs int64
+	Inode uint64
+	Size  int64
+	State int64 // Its digest, or else its ctime.
 }
 
 // Stamp returns that of the node as it is described.
-func (a Attr) Stamp() Stamp { return Stamp{a.Inode, a.Size, cmp.Or(a.SinceNs, a.Ctime.UnixNano())} }
+func (a Attr) Stamp() Stamp { return Stamp{a.Inode, a.Size, cmp.Or(a.Digest, a.Ctime.UnixNano())} }
 
-// Bears reports whether the node has a stamp. The sixth release put the ctime in each.
+// Bears reports whether the node has a stamp. One from its draft, or from the sixth release, has the ctime.
 func (a Attr) Bears(s Stamp) bool {
 	return s == a.Stamp() || s == Stamp{a.Inode, a.Size, a.Ctime.UnixNano()}
 }

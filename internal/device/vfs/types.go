@@ -41,7 +41,7 @@ type Attr struct {
 	PerProgram   bool // What its name leads to depends on who asks, so the kernel may not remember that.
 	ByFormerName bool // It is a directory that has left the name by which this program found it.
 
-	SinceNs int64   // When its bytes were saved or came, if that is known. Unlike the ctime, no touch or link moves it.
+	Digest  int64   // Of its saved bytes. It is zero while it has a draft.
 	Rebuilt Lineage // The one that it would have in a new index, or zero.
 }
 

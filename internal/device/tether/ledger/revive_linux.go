@@ -23,12 +23,16 @@ func mayGoOn(files []File, seamless bool) (kept []File) {
 	return kept
 }
 
-// Revive gives a new core the directories and unchanged files that the kernel still has, under their old numbers,
-// and returns the open files that are lost. Any other node is stale, and the kernel unmounts what is mounted on it.
-func Revive(core vfs.Heir, names []Name, files []File, seamless bool) (lost map[vfs.Handle]bool) {
+// Revive gives a new core what the kernel still has, under the old numbers, except for open files whose bytes have changed.
+// It returns the open files that are lost, and the nodes whose cached pages may be of other bytes. Any other node is stale, and the kernel unmounts what is mounted on it.
+func Revive(core vfs.Heir, names []Name, files []File, seamless bool) (lost map[vfs.Handle]bool, changed map[vfs.Node]bool) {
 	byNode := make(map[vfs.Node]*Name, len(names))
 	for i := range names {
 		byNode[names[i].Node] = &names[i]
+	}
+	isOpen, changed := map[vfs.Node]bool{}, map[vfs.Node]bool{}
+	for _, f := range files {
+		isOpen[f.Node] = true
 	}
 	lives := map[vfs.Node]bool{vfs.Root: true}
 	var revive func(vfs.Node) bool
@@ -38,7 +42,10 @@ func Revive(core vfs.Heir, names []Name, files []File, seamless bool) (lost map[
 			lives[node] = false // Records of different ages can make a circle.
 			lives[node] = revive(n.Directory) && core.Revive(node, n.Directory, n.Name, n.Lookups, func(now vfs.Attr, hasDraft bool) bool {
 				// A draft's change time is not stored. Only a crash can have taken writes from it.
-				return now.Inode == n.Stamp.Inode && (n.IsDir || now.Bears(n.Stamp) || hasDraft && seamless && now.Size == n.Stamp.Size)
+				if !n.IsDir && !now.Bears(n.Stamp) && (!hasDraft || !seamless || now.Size != n.Stamp.Size) {
+					changed[node] = true
+				}
+				return now.Inode == n.Stamp.Inode && (!changed[node] || !isOpen[node])
 			})
 		}
 		return lives[node]
@@ -61,5 +68,5 @@ func Revive(core vfs.Heir, names []Name, files []File, seamless bool) (lost map[
 			revive(n.Node)
 		}
 	}
-	return lost
+	return lost, changed
 }

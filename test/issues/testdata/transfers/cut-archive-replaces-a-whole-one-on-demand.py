@@ -1,0 +1,34 @@
+#!/usr/bin/env python3
+"""Offline, a program that fills in an archive piece by piece is run over last week's, which is on demand. It reserves the room, writes the first piece, and gets no further.
+
+docs/formats.md: offline a cut is only pending, and is held once the device connects. CONTROL=1: the old archive is not evicted.
+"""
+import zipfile
+
+from rig import *
+
+
+def test(rig):
+    rig.admin("folder", "create", "film")
+    ana, ben = rig.device("ana", "film"), rig.device("ben", "film")
+    for name in "old", "new":
+        with zipfile.ZipFile(rig.plain / name, "w") as archive:
+            archive.writestr("scene", os.urandom(6 * MiB))
+    ana.sh(f"cp {rig.plain}/old film/assets.zip")
+    rig.settle()
+    CONTROL or ana.vouch("evict", ana / "film/assets.zip")
+    ana.vouch("pause")
+    ana.sh(f"head -c {os.path.getsize(rig.plain / 'new')} /dev/zero > film/assets.zip")
+    time.sleep(1)
+    ana.sh(f"dd if={rig.plain}/new of=film/assets.zip bs=1M count=1 conv=notrunc")
+    time.sleep(1)
+    ana.resume()
+    time.sleep(5)
+    rig.settle()
+    path = ben / "film/assets.zip"
+    expect(digest(path) == digest(rig.plain / "old"),
+           f"ben's archive is replaced (a zip: {zipfile.is_zipfile(path)}) and is {os.getxattr(path, 'user.vouch.state').decode()}; ana holds {ana.status()['held']}; status says {ana.says() + ben.says()}")
+    return "the cut archive was held"
+
+
+main(test)
