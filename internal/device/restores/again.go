@@ -81,10 +81,7 @@ func (c *Crossing) End(deletions []*wire.Revision) ([]*wire.Revision, error) {
 	if err != nil {
 		return nil, err
 	}
-	onServers, err := c.survivingBlocks(files)
-	if err != nil {
-		return nil, err
-	}
+	onServers := c.survivingBlocks(files)
 	c.core.QueueNow()
 	c.core.Locked(func() {
 		if !c.Folder.Rebuilding { // Its index cannot say what is this device's.

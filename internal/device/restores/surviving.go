@@ -1,7 +1,10 @@
 package restores
 
 import (
+	"context"
+	"maps"
 	"slices"
+	"time"
 
 	"vouch/internal/device/entry"
 	"vouch/internal/device/resend"
@@ -12,10 +15,13 @@ import (
 // A lost save can be sent again if each of its blocks is on this disk or still on the servers. They keep
 // those of a recovery, of a copy within the folder, and of a copy whose source a repeated purge destroys.
 
-// survivingBlocks returns what the servers have of this device's lost saves that are not whole here. The core is not locked.
-func (c *Crossing) survivingBlocks(files []*resend.File) (map[wire.Hash]bool, error) {
-	surviving := resend.BlocksOf(c.own)
-	var asked []wire.Hash
+// blocksPatience bounds a question about blocks, since the folder's lookups wait for its snapshot.
+const blocksPatience = 10 * time.Second
+
+// survivingBlocks returns what the servers have of this device's lost saves that are not whole here.
+// Without an answer a block counts as lost, which spares what its save may have been a copy of. The core is not locked.
+func (c *Crossing) survivingBlocks(files []*resend.File) map[wire.Hash]bool {
+	surviving, asked := resend.BlocksOf(c.own), map[wire.Hash]bool{}
 	tree.InChunks(c.core, files, func(file *resend.File) {
 		e := c.core.Get(c.Folder.Key(file.ID))
 		if !e.GetSaved().GetPartial() || !file.Work.Wrote(e.Saved.Content) || file.IsKept() {
@@ -23,21 +29,25 @@ func (c *Crossing) survivingBlocks(files []*resend.File) (map[wire.Hash]bool, er
 		}
 		for _, block := range entry.ChangedBlocks(file.Base(), e.Saved.Content) {
 			if hash := e.Saved.Content.BlockHash(int(block)); !surviving[hash] {
-				surviving[hash], asked = true, append(asked, hash)
+				asked[hash] = true
 			}
 		}
 	})
-	for hashes := range slices.Chunk(asked, wire.MaxBlockBatch) {
-		reply, err := c.cfg.Remote.Heads(c.core.Context(), &wire.HeadsRequest{Folders: []uint64{c.Folder.Id}, Blocks: wire.JoinHashes(hashes)})
-		if err != nil {
-			return nil, err
+	for hashes := range slices.Chunk(slices.Collect(maps.Keys(asked)), wire.MaxBlockBatch) {
+		ctx, cancel := context.WithTimeout(c.core.Context(), blocksPatience)
+		reply, err := c.cfg.Remote.Heads(ctx, &wire.HeadsRequest{Folders: []uint64{c.Folder.Id}, Blocks: wire.JoinHashes(hashes)})
+		if cancel(); err != nil {
+			break
+		}
+		for _, hash := range hashes {
+			surviving[hash] = true
 		}
 		for _, hash := range wire.SplitHashes(reply.Lacking) {
 			delete(surviving, hash)
 		}
 		c.cfg.Progress()
 	}
-	return surviving, nil
+	return surviving
 }
 
 // hasChanges reports whether each block in which a file differs from a base is on the servers or on this disk.

@@ -3,9 +3,11 @@ package space
 import (
 	"iter"
 	"maps"
+	"time"
 
 	"vouch/internal/device/content"
 	"vouch/internal/device/entry"
+	"vouch/internal/device/restores"
 	"vouch/internal/device/tree"
 	"vouch/internal/wire"
 )
@@ -65,7 +67,7 @@ func (s *Keeper) findOnServers(keys []tree.Key) (onServers, error) {
 	asked := len(there.contents)
 	for folder, users := range wanted {
 		for _, hashes := range questions(maps.Keys(users), lengths) {
-			lacking, err := s.core.Lacking(folder, hashes)
+			lacking, err := s.askLacking(folder, hashes)
 			if err != nil {
 				return onServers{}, err
 			}
@@ -78,4 +80,27 @@ func (s *Keeper) findOnServers(keys []tree.Key) (onServers, error) {
 	}
 	there.lacking = asked - len(there.contents)
 	return there, nil
+}
+
+// askLacking lets one question at most wait long in vain. That is repeated in the background, and others fail at once until it is answered.
+func (s *Keeper) askLacking(folder uint64, hashes []wire.Hash) ([]wire.Hash, error) {
+	if s.unanswered.Load() {
+		return nil, restores.ErrUnconfirmed
+	}
+	ask := func() (_ []wire.Hash, inVain bool, _ error) {
+		began := time.Now()
+		lacking, err := s.core.Lacking(folder, hashes)
+		return lacking, err != nil && time.Since(began) > mostPause, err
+	}
+	lacking, inVain, err := ask()
+	repeat := func() {
+		for inVain {
+			_, inVain, _ = ask()
+		}
+		s.unanswered.Store(false)
+	}
+	if inVain && !s.unanswered.Swap(true) {
+		s.core.Locked(func() { s.core.Spawn(repeat) })
+	}
+	return lacking, err
 }

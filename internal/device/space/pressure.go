@@ -24,21 +24,18 @@ const (
 	sendPatience          = 2 * time.Minute
 	leastPause, mostPause = 100 * time.Millisecond, 5 * time.Second
 	pressedFor            = time.Minute
-	restPerWait           = 5
 )
 
 type pressure struct {
-	unseen    atomic.Int64 // What may be written before the next look.
-	waiters   atomic.Int32
-	sent      atomic.Int64 // Changes as uploads progress.
-	gaveUpAt  atomic.Int64 // One more than sent was, when a wait last ended in vain.
-	pressedAt atomic.Pointer[time.Time]
-	easedBy   atomic.Int64 // That much free room ends the pressure at once: something other than evictions has made it.
-	demands   chan demand
-	stopped   chan struct{}
-	// After a long wait in vain for the servers, writes ask no more until this time, or until sent has changed. Only Run uses these.
-	restUntil time.Time
-	restsAt   int64
+	unseen     atomic.Int64 // What may be written before the next look.
+	waiters    atomic.Int32
+	sent       atomic.Int64 // Changes as uploads progress.
+	gaveUpAt   atomic.Int64 // One more than sent was, when a wait last ended in vain.
+	pressedAt  atomic.Pointer[time.Time]
+	easedBy    atomic.Int64 // That much free room ends the pressure at once: something other than evictions has made it.
+	demands    chan demand
+	stopped    chan struct{}
+	unanswered atomic.Bool // A question about blocks has waited long in vain, and is being repeated.
 }
 
 // demand asks Run to evict until nothing is lacking.
@@ -136,8 +133,6 @@ func (s *Keeper) meet(d demand) {
 	defer close(d.done)
 	if !d.lacking(content.RoomOn(s.disk)).remains() || !s.core.Connected() { // Going offline takes nothing away.
 		return
-	} else if time.Now().Before(s.restUntil) && s.sent.Load() == s.restsAt {
-		return
 	}
 	_ = s.core.Settle(true)        // It frees what was deleted, and a save cannot go before it. Status reports a failure.
 	room := content.RoomOn(s.disk) // The disk may be emptied while files make way.
@@ -163,12 +158,7 @@ func (s *Keeper) meet(d demand) {
 			}
 		}
 	}
-	began := time.Now()
-	left, answered := s.evictInTurn(victims, over)
-	if waited := time.Since(began); !answered && waited > mostPause {
-		s.restUntil, s.restsAt = time.Now().Add(restPerWait*waited), s.sent.Load()
-	}
-	if left != over {
+	if left, _ := s.evictInTurn(victims, over); left != over {
 		s.easedBy.Store(room.Free + over.bytes + 2*room.Reserve)
 		s.pressedAt.Store(new(time.Now()))
 		for range 2 { // The first round may free the last thing that needs a body.
