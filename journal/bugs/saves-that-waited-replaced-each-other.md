@@ -52,7 +52,7 @@ A tester filled a disk that way, so those that were never fsynced now stop at 25
 | What | State |
 |---|---|
 | Saves still replaced each other while the rules could not be read | Fixed: `TestEachSaveOfANewFileOutlastsRulesThatCannotBeRead` |
-| A save has lost a race, and still shows under the original's name as its device goes offline. A restore loses the conflict copy. The device downloads the winner over it before it hears of that | Open: `TestASaveThatLostARaceOutlastsARestoreOfItsCopy` |
+| A save has lost a race, and still shows under the original's name as its device goes offline. A restore loses the conflict copy. The device leaves both on demand before it hears of that | [Open](a-lost-race-on-demand-and-a-restore.md): `TestASaveThatLostARaceOutlastsARestoreOfItsCopy` |
 | Two devices each make a first `.vouchignore`, and the later one edits it again. A new file in between waits for the rules, which wait behind it for good | [Fixed](rules-and-a-new-file-waited-for-each-other.md) |
 | An earlier save of a file that waits for rules is in no revision, after the file has lost its name to a colleague's | [Fixed](a-waiting-file-lost-its-name-and-its-saves.md) |
 

@@ -155,6 +155,8 @@ func TestASaveThatLostARaceOutlastsARestoreOfItsCopy(t *testing.T) {
 		a, b := s.join("A"), s.join("B")
 		b.write("doc", "first")
 		settle(a, b)
+		_, err := a.Evict("shared", nil)
+		require.NoError(t, err)
 		editor := a.program()
 		editor.read("doc")
 		b.write("doc", "theirs")
@@ -172,10 +174,7 @@ func TestASaveThatLostARaceOutlastsARestoreOfItsCopy(t *testing.T) {
 		goBack()
 		s.restored++
 		s.meta.Fork(s.restored)
-		a.online.Store(true) // It downloads before the snapshot comes.
-		a.SetConnected(true)
-		time.Sleep(time.Minute)
-		a.online.Store(false)
+		a.logDelay = time.Second // It follows what it had heard before the snapshot comes.
 		a.connect()
 		a.wait()
 		var fault error
