@@ -108,18 +108,24 @@ func (w *Watch) contentAt(directory tree.Key, path string) (_ *wire.Content, fou
 	return nil, false
 }
 
-// lastContentAt is contentAt for a file that has been deleted, other than the successor.
+// lastContentAt is contentAt for a file that has been deleted, other than the successor. The directory's own move may reach the servers meanwhile.
 func (w *Watch) lastContentAt(ctx context.Context, directory tree.Key, path string, successor uint64) (last *wire.Content, _ error) {
-	var top string
-	if err := w.eachRevision(ctx, &wire.HistoryRequest{Folder: directory.Folder.Id, File: directory.ID}, func(_ *wire.Revision, at []byte) { top = string(at) }); err != nil {
-		return nil, err
-	}
-	err := w.eachRevision(ctx, &wire.HistoryRequest{Folder: directory.Folder.Id, Path: []byte(top + path), WithEarlierFiles: true}, func(r *wire.Revision, _ []byte) {
-		if r.File != successor && r.Kind == wire.Kind_FILE && !r.Deleted {
-			last = r.Content
+	for asked := ""; ; {
+		var top string
+		err := w.eachRevision(ctx, &wire.HistoryRequest{Folder: directory.Folder.Id, File: directory.ID}, func(_ *wire.Revision, at []byte) { top = string(at) })
+		if err != nil || top == asked {
+			return last, err
 		}
-	})
-	return last, err
+		asked, last = top, nil
+		err = w.eachRevision(ctx, &wire.HistoryRequest{Folder: directory.Folder.Id, Path: []byte(top + path), WithEarlierFiles: true}, func(r *wire.Revision, _ []byte) {
+			if r.File != successor && r.Kind == wire.Kind_FILE && !r.Deleted {
+				last = r.Content
+			}
+		})
+		if last != nil || unlessNotFound(err) != nil {
+			return last, err
+		}
+	}
 }
 
 func (w *Watch) eachRevision(ctx context.Context, request *wire.HistoryRequest, visit func(r *wire.Revision, path []byte)) error {

@@ -12,7 +12,7 @@ import (
 )
 
 // See moving.Tables.
-const movingTable, movedTable, copiedTable, refusedTable table = 'V', '>', '<', '^'
+const movingTable, movedTable, copiedTable, refusedTable table = 'V', '>', '<', '('
 
 type moves = moving.Folder
 
