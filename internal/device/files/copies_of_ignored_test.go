@@ -107,3 +107,25 @@ func TestWhatIsBuiltOrBlankedInStepsLeavesInNone(t *testing.T) {
 		})
 	}
 }
+
+func TestARewriteOfAnIgnoredFileOutlastsARestart(t *testing.T) {
+	for way, end := range map[string]func(*member){"a stop": (*member).stop, "a kill": (*member).kill} {
+		t.Run(way, func(t *testing.T) {
+			inBubble(t, func(t *testing.T, s *servers) {
+				a, b := withSecrets(s)
+				filter := a.program()
+				filter.read("a.key")
+				filter.open("new", overwrite).write("secret").sync().close()
+				filter.open("doc", overwrite).write("work").sync().close()
+				time.Sleep(300 * time.Millisecond)
+				end(a)
+				a.start()
+				a.connect()
+				time.Sleep(time.Second)
+				a.rename("new", "a.key")
+				requireNoLeak(a, b)
+				require.Equal(t, "work", b.read("doc"))
+			})
+		})
+	}
+}

@@ -29,8 +29,8 @@ func (c *Core) awaitsItsJob(e *file) bool {
 // stopWaiting runs as the client stops. That cuts off whatever job might have brought the rules.
 func (c *Core) stopWaiting() {
 	for k := range c.due {
-		if e := c.get(k); e != nil && c.intent.AwaitedJob(e.view()) != nil {
-			c.intent.KeepIfPrivate(e.view())
+		if e := c.get(k); e != nil && c.intent.InterruptWait(e.view()) {
+			delete(c.due, k)
 		}
 	}
 	c.intent.Copiers().End()

@@ -266,7 +266,7 @@ func (c *Core) recoverEntry(r *recovery, e *file) {
 	if r.stale {
 		c.abandonUnsent(e)
 	} else if e.Turn != 0 {
-		c.intent.KeepIfPrivate(e.view())
+		c.intent.ResumeWait(e.view())
 	}
 	var kept []*entry.Stored
 	wasWhole := e.LastWhole() != nil

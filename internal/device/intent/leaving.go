@@ -5,10 +5,12 @@ import (
 
 	"vouch/internal/device/entry"
 	"vouch/internal/device/habits"
+	"vouch/internal/device/seen"
 	"vouch/internal/device/settle"
 	"vouch/internal/device/sharing"
 	"vouch/internal/device/timings"
 	"vouch/internal/device/tree"
+	"vouch/internal/wire"
 )
 
 // A block that has left cannot be taken back. So a draft's blocks leave only if nothing that its save would wait for could keep it here.
@@ -71,5 +73,23 @@ func (j *Judge) AwaitsCopiersEnd(e tree.File) bool {
 func (j *Judge) KeepIfPrivate(e tree.File) {
 	if e.Exists() && e.Agreed == nil && e.Sharing == entry.Sharing_BY_RULES && j.rules.SoundsPrivate(e) {
 		j.core.SetIgnored(e.Key, true)
+	}
+}
+
+// InterruptWait runs as the client stops. It reports a new file that must not be queued, since it may yet be renamed over the ignored one that it was made from.
+func (j *Judge) InterruptWait(e tree.File) bool {
+	waiting := j.AwaitedJob(e)
+	if waiting == nil {
+		return false
+	} else if waiting.Step != settle.Interrupted {
+		j.KeepIfPrivate(e)
+	}
+	return e.Agreed == nil && (waiting.Step == settle.Rewrite || waiting.Step == settle.Interrupted)
+}
+
+// ResumeWait runs as the client starts, for an entry that was waiting. A new file may have been in the midst of such a rewrite.
+func (j *Judge) ResumeWait(e tree.File) {
+	if j.KeepIfPrivate(e); e.Exists() && e.Agreed == nil && e.Kind == wire.Kind_FILE && e.Unsent != nil && !e.Ignored {
+		j.await(e.Ino(), settle.Interrupted, seen.Lineage{})
 	}
 }

@@ -38,6 +38,8 @@ const (
 	Unpack
 	// Claim makes an empty file, and goes on to other work.
 	Claim
+	// Interrupted is a new file that was waiting when the client last stopped. Its job is no longer known.
+	Interrupted
 )
 
 // Evidence is what is known of a change.
@@ -54,6 +56,8 @@ func (e Evidence) Wait() time.Duration {
 	switch {
 	case e.Step == Claim:
 		return timings.Claim
+	case e.Step == Interrupted:
+		return timings.Scripted
 	case e.Step == Backup && e.Knew && e.Job != seen.Over:
 		return timings.Rendering
 	case (e.Step == Backup || e.Step == Rewrite) && e.Job == seen.Working:
