@@ -124,6 +124,8 @@ func (d *Device) restore(ctx context.Context, named report.Named, id string) err
 	switch info, _ := d.core.Inspect(path); {
 	case info.Held:
 		return fmt.Errorf("%s is held: run `vouch accept` or `vouch discard` on it first", path)
+	case info.Shown == nil && d.core.Occupant(path).OnlyHere:
+		return fmt.Errorf("%s is now an ignored file, and restoring would share its name: move it away first, or use `vouch cat`", path)
 	case info.Shown.GetKind() == wire.Kind_DIRECTORY:
 		return fmt.Errorf("%s is now a directory: move it away first, or use `vouch cat`", path)
 	}

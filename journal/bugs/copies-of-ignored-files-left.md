@@ -10,6 +10,8 @@
 | A file that awaited rules left by a link, or with its renamed directory | Only its last path was judged | The paths that it comes from are stored and judged | `TestAWaitingFileStaysIfItCameFromWhereTheRulesKeepIt` |
 | After a lost index, deleted rules kept back no new name | They only explained files that were there | They become the directory's former rules | `TestALostIndexRemembersDeletedRulesForNewNames` |
 | A UTF-8 rule between UTF-16 ones was dropped | Only the end was searched | Such lines are found anywhere | `TestRulesBetweenLinesOfUTF16Apply` |
+| `grep -v OLD .env > new; ...; mv new .env` sent `new` if the client restarted in between | A stop queued all that waited | Such a file is not queued, and after any start a new file that was waiting waits 2 s more | `TestARewriteOfAnIgnoredFileOutlastsARestart` |
+| `restore -r` moved an ignored file aside, and what was then written to its name synced | It did not look | It refuses | `restore-turns-an-ignored-name-into-a-shared-one` |
 
-**Open,** in `issues/copies-of-ignored-files`: a slow or interrupted rewrite through an ordinary name, and `restore -r` at an ignored one. A copier that takes over a minute is marked in its test.
+**Open,** in `issues/copies-of-ignored-files`: a rewrite through an ordinary name that takes over 2 s. Its healthy twin is any result of a script that has read `.env`, so a longer wait delays those and all behind them. A copier that takes over a minute is marked in its test.
 A lost index still forgets carried rules, and deleted ones that match no file on the disk.

@@ -43,16 +43,20 @@ func TestABusyNewFileLeavesThoughItsJobKnowsIgnoredOnes(t *testing.T) {
 	}
 }
 
-func TestACopyOfASecretThatAnotherReaderRedactsGoesToQuarantine(t *testing.T) {
-	inBubble(t, func(t *testing.T, s *servers) {
-		a, b := withSecrets(s)
-		for _, text := range []string{"secret", "redacted"} {
+func TestACopyOfASecretThatAReaderRedactsGoesToQuarantine(t *testing.T) {
+	for _, isTheSame := range []bool{true, false} {
+		inBubble(t, func(t *testing.T, s *servers) {
+			a, b := withSecrets(s)
 			reader := a.program()
-			reader.read("a.key")
-			reader.open("doc", overwrite).write(text).sync().close()
-		}
-		requireNoLeak(a, b)
-		require.Equal(t, []string{"redacted"}, s.savesOfDoc())
-		require.Equal(t, []string{"secret"}, a.quarantined())
-	})
+			for _, text := range []string{"secret", "redacted"} {
+				reader.read("a.key")
+				if reader.open("doc", overwrite).write(text).sync().close(); !isTheSame {
+					reader = a.program()
+				}
+			}
+			requireNoLeak(a, b)
+			require.Equal(t, []string{"redacted"}, s.savesOfDoc())
+			require.Equal(t, []string{"secret"}, a.quarantined())
+		})
+	}
 }

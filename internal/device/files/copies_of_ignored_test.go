@@ -84,6 +84,14 @@ func TestWhatIsBuiltOrBlankedInStepsLeavesInNone(t *testing.T) {
 			}
 			m.rename(".dump", "dump.key")
 		},
+		"renames over a hidden name": func(m *member) {
+			for i := range 60 {
+				m.write("sedAb12Cd", fmt.Sprint("secret", i))
+				m.rename("sedAb12Cd", ".work")
+				time.Sleep(50 * time.Millisecond)
+			}
+			m.rename(".work", "work.key")
+		},
 		"rewrites of a copy": func(m *member) {
 			for i := range 30 {
 				m.write("doc", m.read("a.key")+fmt.Sprint("secret", i))

@@ -354,6 +354,10 @@ func TestANewFileThatIsSavedAgainAndAgainLeavesWithEverySaveAheadOfItsMarker(t *
 	for _, name := range []string{".progress", "shot.000123", "temp_log.csv"} {
 		ways := maps.Clone(waysToSaveAgain)
 		ways["fsyncing"] = func(m *member, name, text string) { m.open(name, overwrite).write(text).sync().close() }
+		ways["fsyncing and renaming"] = func(m *member, name, text string) {
+			ways["fsyncing"](m, name+".tmp", text)
+			m.rename(name+".tmp", name)
+		}
 		for way, save := range ways {
 			t.Run(name+"/"+way, func(t *testing.T) {
 				inBubble(t, func(t *testing.T, s *servers) {
@@ -379,7 +383,7 @@ func TestANewFileThatIsSavedAgainAndAgainLeavesWithEverySaveAheadOfItsMarker(t *
 					if way == "deleting first" && name == "shot.000123" { // That name waits, but is not temporary.
 						require.Equal(t, want, slices.DeleteFunc(s.story(), func(told string) bool { return told == "started=yes" }))
 					}
-					if way == "deleting first" || way == "moving away" {
+					if way == "deleting first" || way == "moving away" || way == "renaming" {
 						known.Fails(t, "the marker passed it", passed)
 					} else {
 						require.NoError(t, passed)

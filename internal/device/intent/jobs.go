@@ -23,18 +23,27 @@ import (
 // maxProvisional is more files than a copier brings while the first of them waits.
 const maxProvisional = 1 << 17
 
-// FormerFeeder stands for a file's feeder once another program has saved it.
-const FormerFeeder = 1
+// Feeder says how a new file may have come by ignored text. Zero is in no way. It is stored.
+type Feeder byte
+
+const (
+	// FedEarlier is a file that another program has saved since.
+	FedEarlier Feeder = iota + 1
+	// FedByShell is one whose writers opened no ignored file, though their shell has read settings.
+	FedByShell
+	// FedByReader is one that was ignored, or whose writer may have read one.
+	FedByReader
+)
 
 type jobs struct {
 	provisional *simplelru.LRU[uint64, *settle.Change] // By inode.
-	feeders     *simplelru.LRU[uint64, uint64]         // Likewise. It outlasts the wait.
+	feeders     *simplelru.LRU[uint64, Feeder]         // Likewise. It outlasts the wait.
 	lastOutputs *simplelru.LRU[Process, int64]         // When each last opened a file that is no log, by Tick.
 	copiers     finished.Copiers[tree.Key]
 }
 
 func newJobs() jobs {
-	return jobs{newLRU[uint64, *settle.Change](maxProvisional), newLRU[uint64, uint64](maxProvisional), newLRU[Process, int64](maxBirths), finished.NewCopiers[tree.Key]()}
+	return jobs{newLRU[uint64, *settle.Change](maxProvisional), newLRU[uint64, Feeder](maxProvisional), newLRU[Process, int64](maxBirths), finished.NewCopiers[tree.Key]()}
 }
 
 func (j *Judge) await(inode uint64, step settle.Step, job seen.Lineage) {
@@ -47,7 +56,7 @@ func (j *Judge) AwaitJob(e tree.File, w *Draft, isDatabase bool) bool {
 		return false
 	}
 	if j.feeders.Contains(e.Ino()) {
-		j.feeders.Add(e.Ino(), FormerFeeder)
+		j.feeders.Add(e.Ino(), FedEarlier)
 	}
 	writer := cmp.Or(w.lastWriter, w.Opener) // What only adds to a file has no author.
 	hasEnded := func(p Process) bool { return w.LastUse.HasEnded(finished.ID(p)) }
@@ -58,7 +67,7 @@ func (j *Judge) AwaitJob(e tree.File, w *Draft, isDatabase bool) bool {
 	case w.Author != nil && isDatabase && !w.InPlace && (isCopier || hasEnded(writer)):
 		j.await(e.Ino(), settle.Unpack, w.Author.Lineage())
 	case e.Agreed == nil && w.Author != nil && slices.ContainsFunc(w.writers, rewrites):
-		j.feeders.Add(e.Ino(), max(FormerFeeder, j.feederOf(w)))
+		j.feeders.Add(e.Ino(), j.feederOf(w))
 		j.await(e.Ino(), settle.Rewrite, w.Author.Lineage())
 	case e.Agreed == nil && isCopier && !hasEnded(writer):
 		j.await(e.Ino(), settle.Unpack, seen.Alone(writer))
@@ -68,12 +77,11 @@ func (j *Judge) AwaitJob(e tree.File, w *Draft, isDatabase bool) bool {
 	return true
 }
 
-// feederOf takes the commands of a script for one program, if none of them has opened an ignored file.
-func (j *Judge) feederOf(w *Draft) uint64 {
+func (j *Judge) feederOf(w *Draft) Feeder {
 	if slices.ContainsFunc(w.writers, func(p Process) bool { return !j.sources.OnlyInherits(j.Program(p)) }) {
-		return w.Author.Run()
+		return FedByReader
 	}
-	return w.Author.Job()
+	return FedByShell
 }
 
 // StepOfEmpty says what an empty save may be a step of.
@@ -87,17 +95,17 @@ func (j *Judge) StepOfEmpty(e tree.File, w *Draft) settle.Step {
 // AwaitRules runs as a move frees an ignored file. If it keeps its name, the rules that kept it may be moved next.
 func (j *Judge) AwaitRules(p Process, e tree.File, to *wire.Place) {
 	if !j.rules.IsUndecided(e.Key) {
-		j.feeders.Add(e.Ino(), max(FormerFeeder, j.Program(p).Run()))
+		j.feeders.Add(e.Ino(), FedByReader)
 	}
 	if bytes.Equal(to.Name, e.Place.Name) && j.rules.MayFollow(e) {
 		j.await(e.Ino(), settle.Rewrite, j.Program(p).Lineage())
 	}
 }
 
-// Feeder returns the run or the job of the last program that moved a new file from an ignored place, or wrote it as a reader of an ignored one, or zero.
-func (j *Judge) Feeder(e tree.File) uint64 {
-	run, _ := j.feeders.Peek(e.Ino())
-	return run
+// Feeder returns a new file's.
+func (j *Judge) Feeder(e tree.File) Feeder {
+	feeder, _ := j.feeders.Peek(e.Ino())
+	return feeder
 }
 
 // AwaitedJob returns what a file's save waits for, or nil.

@@ -182,11 +182,11 @@ func (p *Saves) Take(e tree.File, newID func() []byte) (chain []order.Placed, tu
 	return chain, turn
 }
 
-const privateReason = "unsent: it may have been made from an ignored file, and another program replaced it before it left"
+const privateReason = "unsent: it may have been made from an ignored file, and was replaced before it left"
 
-// isAsPublicAs reports whether a save is no likelier to hold ignored text than its file's last, which is about to leave. Another program may have taken the secret out.
-func (s *save) isAsPublicAs(lastFeeder uint64, wereSteps bool) bool {
-	return s.feeder == 0 || lastFeeder > intent.FormerFeeder && (s.feeder == lastFeeder || !wereSteps)
+// isAsPublicAs reports whether a save is no likelier to hold ignored text than its file's last, which is about to leave. A later save may have taken the secret out.
+func (s *save) isAsPublicAs(last intent.Feeder, wereSteps bool) bool {
+	return s.feeder == 0 || last > intent.FedEarlier && (s.feeder == intent.FedByShell || !wereSteps)
 }
 
 // mayLeave asks the rules about every path that a save has had, since they have judged its heir only where that is now.

@@ -7,7 +7,6 @@
 package postponed
 
 import (
-	"encoding/binary"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -65,9 +64,9 @@ type save struct {
 	serial  uint64
 	turn    uint64 // Zero once it holds up nothing.
 	kept    time.Time
-	feeder  uint64 // As intent.Judge.Feeder said.
-	isWhole bool   // The next save was not built on it, and its name is no working one.
-	scratch bool   // It goes with its deletion, as a lock or a working copy does.
+	feeder  intent.Feeder
+	isWhole bool // The next save was not built on it, and its name is no working one.
+	scratch bool // It goes with its deletion, as a lock or a working copy does.
 }
 
 type spot struct {
@@ -109,7 +108,8 @@ func (p *Saves) Keep(e tree.File, at *wire.Place, isCopiedDatabase bool) {
 	if feeder != 0 && (isEdited || !e.Unsent.Synced) {
 		return // The next step may be taking a secret out of it.
 	}
-	isWhole := !isEdited && !p.isWorking(e, at)
+	// What is renamed over it may be its next step, as from sed -i.
+	isWhole := !isEdited && (e.Unsent.Synced || e.Draft != nil || isCopiedDatabase) && !p.isWorking(e, at)
 	turn, isKept := p.admit(e, at, isWhole)
 	if !isKept {
 		return
@@ -121,7 +121,7 @@ func (p *Saves) Keep(e tree.File, at *wire.Place, isCopiedDatabase bool) {
 		Step:      !e.Unsent.Synced && !isCopiedDatabase && (!e.Ignored || job != nil && p.cfg.Stopwatch().Sub(job.Made) < timings.Unpacking),
 	})
 	if s.scratch, s.isWhole, s.feeder = temporary, isWhole, feeder; feeder != 0 {
-		p.cfg.Index.Put(p.feederKey(s), binary.AppendUvarint(nil, s.feeder))
+		p.cfg.Index.Put(p.feederKey(s), []byte{byte(feeder)})
 	}
 }
 
@@ -216,7 +216,9 @@ func (p *Saves) Recall(f *tree.Folder, claim func(version uint64, holds *wire.Co
 	for _, serial := range slices.Compact(slices.Sorted(slices.Values(tree.LastParts(p.cfg.Index, p.cfg.Table.In(f))))) {
 		s := &save{Postponed: new(entry.Postponed), folder: f, serial: serial, kept: time.Now()}
 		_ = s.UnmarshalVT(p.cfg.Index.Get(p.cfg.Table.In(f, serial))) // It passed the index's checksum.
-		s.feeder, _ = binary.Uvarint(p.cfg.Index.Get(p.feederKey(s)))
+		if row := p.cfg.Index.Get(p.feederKey(s)); row != nil {
+			s.feeder = intent.Feeder(row[0])
+		}
 		if s.Queued.Bytes.Body != 0 || claim(s.Queued.Bytes.Version, s.Queued.Op.Content) {
 			p.add(s)
 		} else {
