@@ -24,4 +24,3 @@ A model went through the losses that the journal admits, by reading. None of the
 |---|---|---|
 | One flipped bit in an unsent save costs that save | A page's CRC-32C locates one bit, and the block's hash would confirm the repair | `TestOneFlippedBitInAnOnlyCopyIsMended` |
 | A restore brings back history that was dropped after the backup, and that fills the quota | The repeat keeps what was current at the backup, since a lost copy may have been the reason for deleting it. The order would have to record that there was none | `issues/resending-after-a-restore/restore-brings-back-dropped-history` |
-| Unsynced changes of names, just as a disk fails, are undone without a word | The notes in `/var/tmp` could name them | `issues/undone-changes/failed-disk-undoes-changes-without-a-word` |

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"vouch/internal/sim/faultdisk"
 	"vouch/internal/wire"
 )
 
@@ -72,6 +73,34 @@ func TestAMoveOutlastsADroppedDeletionOnlyIfThatCameFirst(t *testing.T) {
 			s.dropAllHistory()
 			a.connect()
 			require.Equal(t, want, requireSame(a, b))
+		})
+	}
+}
+
+func TestChangesThatAFailingDiskNeverRecordedAreNamed(t *testing.T) {
+	for _, heals := range []bool{false, true} {
+		inBubble(t, func(t *testing.T, s *servers) {
+			a := s.join("a")
+			a.play("w deleted;w moved")
+			a.wait()
+			time.Sleep(time.Minute)
+			a.disconnect()
+			a.disk.Fail(faultdisk.Failure{Calls: faultdisk.Changes})
+			a.remove("deleted")
+			a.rename("moved", "final")
+			want := []string{"deleted", "final"}
+			if heals {
+				a.disk.Heal()
+				want = nil
+			}
+			time.Sleep(time.Minute)
+			a.kill()
+			a.disk.Heal()
+			a.start()
+			a.connect()
+			a.wait()
+			require.ElementsMatch(t, want, a.problemPaths())
+			require.Equal(t, heals, a.tree()["final"] != "")
 		})
 	}
 }

@@ -57,6 +57,8 @@ func (k *Keeper) Changed(change tree.Change) {
 	k.Core.Afterwards(func() {
 		if k.Index.Flush() {
 			k.notes.Write(note.Serial)
+		} else if note.Kind != wire.Kind_FILE || note.Verb != wire.Op_CREATE && note.Verb != wire.Op_WRITE || note.Sum == 0 { // The store's journal has a save.
+			k.notes.WriteUnrecorded(note)
 		}
 	})
 }
@@ -77,6 +79,7 @@ func (k *Keeper) Recall(home disk.FS, boot uint64) (wentBack bool) {
 			e = k.Core.Get(f.Key(note.File))
 		}
 		if e.Entry != nil && k.noteOf(e).Sum == note.Sum {
+			note.Serial, note.Unrecorded = min(note.Serial, k.lastNote), false
 			k.notes.Add(note)
 		} else if note.Serial > known && (!note.OnlyHeld || !k.Core.InDoubt()) { // A rebuild finds drafts by their journal.
 			note.Unsure = !run.Stopped && run.Boot != boot

@@ -26,6 +26,7 @@ type Note struct {
 	Serial     uint64 // Grows with each note, across restarts and rollbacks.
 	Sum        uint64 // Tells this difference from any other.
 	OnlyHeld   bool   // It is of a held draft, and the content that it names is no unsent save.
+	Unrecorded bool   `json:",omitempty"` // The index could not be written, so its lacking this is no sign of a rollback.
 	Run        *Run   `json:",omitempty"` // If set, it is of no file.
 }
 
@@ -61,7 +62,10 @@ func OpenUnsent(home disk.FS, boot uint64) (_ *Unsent, run Run, _ []*Note) {
 	lines, _ := readLines(home, UnsentName)
 	for _, line := range lines {
 		if note := new(Note); json.Unmarshal(line, note) == nil && note.Version == version {
-			if run.Serial = max(run.Serial, note.Serial); note.Run != nil {
+			if !note.Unrecorded {
+				run.Serial = max(run.Serial, note.Serial)
+			}
+			if note.Run != nil {
 				run.Boot, run.Stopped = note.Run.Boot, note.Run.Stopped
 			} else {
 				last.Add(note)
@@ -124,10 +128,24 @@ func (u *Unsent) write(afresh bool) {
 		}
 		u.log, u.size, u.lines = log, 0, 0
 		u.mu.Lock()
-		notes = slices.DeleteFunc(u.all(), func(note *Note) bool { return note.Serial > u.run.Serial })
+		notes = slices.DeleteFunc(u.all(), func(note *Note) bool { return note.Serial > u.run.Serial && !note.Unrecorded })
 		u.mu.Unlock()
 		notes = append(notes, &Note{Op: Op{Version: version}, Serial: u.run.Serial, Run: &u.run})
 	}
+	u.append(notes, live)
+}
+
+// WriteUnrecorded stores a note that the index cannot take just now, in case it never does.
+func (u *Unsent) WriteUnrecorded(note *Note) {
+	u.writing.Lock()
+	defer u.writing.Unlock()
+	if note.Serial > u.run.Serial && u.log != nil {
+		note.Unrecorded = true
+		u.append([]*Note{note}, 0)
+	}
+}
+
+func (u *Unsent) append(notes []*Note, live int) {
 	if len(notes) == 0 {
 		return
 	}
@@ -145,6 +163,7 @@ func (u *Unsent) takeDue() (notes []*Note, live int) {
 	defer u.mu.Unlock()
 	due := 0
 	for due < len(u.unwritten) && u.unwritten[due].Serial <= u.run.Serial {
+		u.unwritten[due].Unrecorded = false
 		due++
 	}
 	notes, u.unwritten = u.unwritten[:due], u.unwritten[due:]
