@@ -6,8 +6,11 @@
 |---|---|---|
 | The backup lacked the copy's folder, or the device's grant. The deletion was sent again, and the file was in no folder | With no folder to look in, the deletion was like any other | The copy counts as lost, so the original stays |
 | So it was for an evicted copy, if the device was upgraded meanwhile | The sixth release's records were read before their upgrade | They are upgraded first |
-| The original came back if its edited copy was sent again first, or any copy that the sixth release had made | Only the original's bytes showed that the copy was there | The record also has the sum of the copy's last acknowledged save |
+| The original came back if its edited or emptied copy was sent again first, or any copy that the sixth release had made | Only the original's bytes showed that the copy was there | The record also has the sum of the copy's last acknowledged save |
 
 **Cost.** If a device has left the copy's folder since the move, a restore brings the original back, and says so.
+
+**Open.** Once the grant is given again, the file is in both folders: `TestARestoreThatLacksAMovesFolderKeepsTheOriginal` is marked. Having the deletion wait for the grant ended that,
+but the original then counted as still to come, and `vouch wait` never returned.
 
 **Tests.** `moving_restored_test.go`.

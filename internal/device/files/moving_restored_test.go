@@ -2,6 +2,7 @@ package files_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"testing"
 	"time"
@@ -9,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"vouch/internal/meta/folder"
+	"vouch/internal/testbed/known"
 	"vouch/internal/wire"
 )
 
@@ -20,6 +22,16 @@ func TestARestoreThatLacksAMovesFolderKeepsTheOriginal(t *testing.T) {
 		colleague.connect()
 		time.Sleep(time.Minute)
 		require.Equal(t, "1", colleague.tree()["job/a1"])
+		require.Contains(t, m.problemPaths(), "job/a1")
+
+		m.disconnect()
+		m.connectToBoth(wire.Permission_WRITE)
+		time.Sleep(time.Minute)
+		var fault error
+		if len(colleague.tree()) > 0 {
+			fault = errors.New("it is in both folders")
+		}
+		known.Fails(t, "in both folders", fault)
 	})
 }
 
@@ -27,8 +39,8 @@ func TestAMoveIsSentAgainThoughItsEditedCopyGoesFirst(t *testing.T) {
 	for _, wasSixthRelease := range []bool{false, true} {
 		t.Run(fmt.Sprint(wasSixthRelease), func(t *testing.T) {
 			inBubble(t, func(t *testing.T, s *servers) {
-				m, colleague := s.moverOf("a1", "b2")
-				m.moveAndRestore(colleague, func() { m.write("../archive/job/a1", "edited") })
+				m, colleague := s.moverOf("a1", "b2", "c3")
+				m.moveAndRestore(colleague, func() { m.write("../archive/job/a1", "edited"); m.write("../archive/job/c3", "") })
 				if wasSixthRelease {
 					m.PretendSixthReleaseMoves()
 				}

@@ -282,7 +282,7 @@ func (m Moves) Acknowledged(o tree.Op) {
 		return
 	}
 	m.update(o.Key(), func(_ tree.Key, r *record) bool {
-		isPlaceholder := o.Op.Content.GetSize() == 0 && r.Copied.Size > 0
+		isPlaceholder := o.Op.Content.GetSize() == 0 && r.Copied.Size > 0 && r.Link.ArrivedNs == 0 && !r.Link.IsResumed
 		if (o.Position > r.After || r.IsEnded) && !isPlaceholder {
 			r.Link.ArrivedNs, r.IsUnsent, r.LastSum = cmp.Or(r.Link.ArrivedNs, m.Tick()), false, sumOf(o.Op.Content)
 		}
