@@ -106,8 +106,8 @@ func (c *Core) noteWin(e *file, o *op) {
 	}
 }
 
-// reviewDefeats runs now and then, while there are any. Joining directories takes a pass over the queue, so they wait for it.
-func (c *Core) reviewDefeats() {
+// reviewDefeats runs now and then, and before an update that has met a twin shows. Joining directories takes a pass over the queue.
+func (c *Core) reviewDefeats() (hasJoined bool) {
 	joined := map[key]uint64{}
 	defer c.redirect(joined)
 	for k := range c.defeats {
@@ -120,6 +120,7 @@ func (c *Core) reviewDefeats() {
 			c.revisit(e)
 		}
 	}
+	return len(joined) > 0
 }
 
 // mayGiveWay is false while more of the log, or an answer that is on its way, is about to tell how the race has ended.

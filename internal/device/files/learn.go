@@ -62,7 +62,10 @@ func (c *Core) Learn(update *wire.Update) error {
 		}
 		c.saveFolder(f)
 		c.finishAnswered(f)
-		c.drain()
+		isKeptOut := func(r *wire.Revision) bool { return r.Kind == wire.Kind_DIRECTORY && c.claims[spotOf(f, r.Place)] != 0 }
+		for c.drain(); slices.ContainsFunc(update.Revisions, isKeptOut) && c.reviewDefeats(); {
+			c.drain()
+		}
 		c.learning = nil
 	})
 	done()

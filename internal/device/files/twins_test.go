@@ -111,3 +111,18 @@ func TestAChangeBehindAnUploadHidesNoColleaguesFile(t *testing.T) {
 		})
 	}
 }
+
+func TestADirectoryJoinsItsQueuedTwinBeforeALaterMarkerShows(t *testing.T) {
+	inBubble(t, func(t *testing.T, s *servers) {
+		a, b := s.join("a"), s.join("b")
+		a.disconnect()
+		a.connectWithoutUploads()
+		a.write("render", noise(1, 6*megabyte))
+		a.play("md r;md r/s;s")
+		b.play("md r;md r/s;u r/s/frame;u DONE")
+		require.Eventually(t, func() bool { _, err := a.tryRead("DONE"); return err == nil }, time.Minute, time.Millisecond)
+		require.Equal(t, unread, a.read("r/s/frame"))
+		a.resumeUploads()
+		requireSame(a, b)
+	})
+}
