@@ -67,17 +67,22 @@ func (a *Archive) Drop(ctx context.Context, numbers []int) (freed uint64, _ erro
 		if err := s.sweep(ctx, kept); err != nil {
 			return err
 		}
-		freed, err := s.erasePurged(ctx, kept)
-		if total.Add(freed); err != nil {
-			return err
-		}
-		for last := s.LastPack(); ; {
-			freed, found, err := s.Reclaim(ctx, deadShare, last)
-			if err != nil || !found {
+		for last, found := s.LastPack(), true; found; { // This comes first, since erasing needs room.
+			freed, more, err := s.Reclaim(ctx, deadShare, last)
+			if err != nil {
 				return err
 			}
+			found = more
 			total.Add(freed)
 		}
+		purged, err := s.purgedIn(kept[len(kept)-1])
+		for _, folder := range purged {
+			freed, err := s.erase(ctx, folder)
+			if total.Add(freed); err != nil {
+				return err
+			}
+		}
+		return err
 	})
 	return uint64(total.Load()), err
 }

@@ -3,41 +3,23 @@ package backup
 import (
 	"context"
 	"encoding/binary"
+	"slices"
 
 	"vouch/internal/meta/folder"
 	"vouch/internal/wire"
 )
 
-// erasePurged erases what each purge has left spare, until no backup is from before it.
-// Only the end of that is noted, so an interruption can repeat the work but not skip it.
-func (s store) erasePurged(ctx context.Context, kept []*Manifest) (total int64, _ error) {
+// purgedIn returns the folders that have had a purge. Every drop erases for them all, since an earlier one may not have ended.
+func (s store) purgedIn(m *Manifest) (folders []uint64, _ error) {
 	if s.group == wire.ControlGroup {
-		return 0, nil
+		return nil, nil
 	}
+	r := &reader{store: s}
 	lower, upper := folder.PurgeKeys()
-	having := map[string]int{}
-	for _, m := range kept {
-		for e := range (&reader{store: s}).scan(m.Groups[s.group], lower, upper) {
-			having[string(e.Key)]++
-		}
+	for e := range r.scan(m.Groups[s.group], lower, upper) {
+		folders = append(folders, binary.BigEndian.Uint64(e.Key[1:]))
 	}
-	erased := map[uint64]bool{}
-	for purge, backups := range having {
-		note, id := "erased "+purge, binary.BigEndian.Uint64([]byte(purge)[1:])
-		done, err := s.Note(note)
-		if err == nil && done == nil && !erased[id] {
-			var freed int64
-			freed, err = s.erase(ctx, id)
-			total, erased[id] = total+freed, true
-		}
-		if err == nil && backups == len(kept) {
-			err = s.SetNote(note, []byte{1})
-		}
-		if err != nil {
-			return total, err
-		}
-	}
-	return total, nil
+	return slices.Compact(folders), r.err
 }
 
 // erase rewrites every pack that has a deleted block of a folder.

@@ -12,3 +12,5 @@ Waiting in `opendir`, which holds no lock, was not taken: a lookup waits too, an
 **Cost.** A goroutine for each directory in a batch of notices.
 
 **Tests.** `TestALockedDirectoryHoldsUpOnlyItsOwnNotices`, and `history/listing-a-new-folder-freezes-another-folders-names`.
+
+**Still open.** `mv old/x new/y` locks the old directory too while it waits for the new folder, so that directory's own names stay cached. `history/move-into-a-new-folder-freezes-the-old-folders-names` is marked.

@@ -6,9 +6,14 @@
 
 **Cause.** Which folders to erase was worked out from the manifests about to go, and kept in memory.
 
-**Fix.** Every drop erases for every purge, until a note says that this was finished with no backup left from before it. Losing the note only repeats work.
-A note of what is still to do was not taken: notes are not synced, so a crash could lose it. Erasing always was not taken: it would rewrite that folder's packs at every drop for good.
+**Fix.** Every drop erases for every folder that has had a purge, after it has reclaimed what is wholly spare.
 
-**Cost.** While a backup from before a purge is kept, each drop rewrites the packs that have any spare block of that folder.
+| Not taken | Why |
+|---|---|
+| A note of what is still to do | Notes are not synced, so a crash could lose it |
+| A note of each purge that is done | My first fix. A tester repeated a purge after a rollback, and the old note skipped it |
+| Erasing before reclaiming | Also in my first fix. It needs room for a whole pack, so on a full disk no drop ever freed anything |
 
-**Test.** `runbooks/interrupted-drop-keeps-purged-bytes-in-the-backups`.
+**Cost.** Each drop rewrites the packs that have any spare block of such a folder, where other packs wait until a tenth is spare.
+
+**Tests.** In `runbooks/`: `interrupted-drop-keeps-purged-bytes-in-the-backups`, `purge-repeated-after-a-rollback-stays-in-the-backups` and `drop-on-a-full-disk-frees-nothing-after-a-purge`.

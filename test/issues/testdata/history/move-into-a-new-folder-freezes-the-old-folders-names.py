@@ -1,0 +1,49 @@
+#!/usr/bin/env python3
+"""dev2 is given a second folder, of 14,000 names, over a link of 500 kbit, and somebody there moves a file into it from `shared`. That `mv` waits. No fault. Needs root.
+Meanwhile dev1 publishes a release in `shared`: mv live previous; mv next live; and a marker in status/.
+
+Once dev2 reads the marker, live/scene.txt must be the new one. CONTROL=1: nobody moves a file.
+"""
+import os
+import subprocess
+
+from net import Child, Cluster, T, get, sh, until, verdict
+
+NAMES, CONTROL = 14000, os.environ.get("CONTROL") == "1"
+
+
+def fill(top):
+    for i in range(NAMES):
+        os.symlink(os.urandom(40).hex(), f"{top}/frame{i}")
+
+
+def look(dev):
+    line = "cat status/DONE live/scene.txt; stat -c %s notes.txt"
+    got = subprocess.run(line, shell=True, cwd=dev.shared, capture_output=True, text=True)
+    return got.stdout.split("\n")
+
+
+def test():
+    with Cluster(2, metas=1, blocks=3, gateways=1, shards=2) as c:
+        dev1, dev2 = c.devs
+        c.admin("folder", "create", "film"); c.admin("member", "add", "film", "dev1")
+        assert until(lambda: os.path.isdir(dev1.mount + "/film"), 30) is not None
+        sh("mkdir live next status; echo 1 > mine.txt; echo 'release 1' > live/scene.txt; echo 'release 2' > next/scene.txt; echo 1 > notes.txt; echo 1 > old.txt", cwd=dev1.shared)
+        Child(fill, dev1.mount + "/film").result()
+        assert dev1.wait(120) and dev2.wait() and look(dev2)[0] == "release 1"
+        dev2.slow("500kbit"); c.admin("member", "add", "film", "dev2")
+        assert until(lambda: "film" in os.listdir(dev2.mount), 30) is not None
+        subprocess.Popen(["true"] if CONTROL else ["mv", dev2.shared + "/mine.txt", dev2.mount + "/film/yours.txt"], stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
+        assert until(lambda: os.listdir(dev2.state + "/files/film"), 60) is not None, "the list did not begin to come"
+        sh("mv live previous; mv next live; echo 1234 >> notes.txt; rm old.txt; sleep 0.5; echo 'release 2 is live' > status/DONE", cwd=dev1.shared)
+        assert dev1.wait() and until(lambda: get(dev2.shared + "/status/DONE"), 40) is not None, "the marker never came"
+        began, first = T(), look(dev2)
+        assert dev2.status()["connected"] and len(os.listdir(dev2.state + "/files/film")) < NAMES, "dev2 is offline, or has the whole list already"
+        want = ["release 2 is live", "release 2", "7", ""]
+        if first == want:
+            return True, "the marker came with the new release"
+        until(lambda: look(dev2) == want, 90, 0.2)
+        return False, f"for {T() - began:.0f} s after the marker, the connected dev2 gave {first} in place of {want}"
+
+
+verdict(test)
