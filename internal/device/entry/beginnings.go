@@ -8,3 +8,17 @@ func (e *Entry) DropBeginnings() {
 		e.Saved.Parent = nil
 	}
 }
+
+// MakeBeginning counts every save so far as only the beginning of the draft's.
+func (e *Entry) MakeBeginning() {
+	for _, saved := range e.Copies() {
+		saved.Beginning = true
+	}
+}
+
+// WithBody returns what s shows, with its bytes kept where another's are.
+func (s *Stored) WithBody(body *Stored) *Stored {
+	s = s.CloneVT()
+	s.Body, s.Record, s.Partial, s.Version, s.Fresh, s.Coming = body.Body, body.Record, body.Partial, body.Version, body.Fresh, false
+	return s
+}

@@ -20,13 +20,7 @@ func isBeginning(e *file) bool {
 // noteBeginning runs before an entry's inode is moved to another name.
 func noteBeginning(e *file) {
 	if isBeginning(e) {
-		makeBeginning(e)
-	}
-}
-
-func makeBeginning(e *file) {
-	for _, saved := range e.Copies() {
-		saved.Beginning = true
+		e.MakeBeginning()
 	}
 }
 

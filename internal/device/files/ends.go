@@ -91,7 +91,7 @@ func (c *Core) holdAsStumps(why finished.Verdict, stumps ...*file) error {
 				return content.AsErrno(err)
 			}
 		}
-		makeBeginning(e)
+		e.MakeBeginning()
 		c.save(e)
 	}
 	return nil

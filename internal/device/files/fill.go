@@ -57,7 +57,7 @@ func (c *Core) endFill(e *file, t *transfer, version *content.Version) {
 // keepReplaced takes the bytes of a revision that a newer one replaced while they came.
 func (c *Core) keepReplaced(e *file, t *transfer, stored *entry.Stored) {
 	c.retireBytes(e)
-	order.NoteWhole(e.Entry, withBody(t.shown, stored), t.revision.Place)
+	order.NoteWhole(e.Entry, t.shown.WithBody(stored), t.revision.Place)
 	if behind, ok := c.incoming[e.key]; ok && t.revision.Seq >= behind.seq {
 		c.incoming[e.key] = arrival{seq: t.revision.Seq + 1, since: time.Now()}
 		c.cfg.Observer.Shown(e.folder.Id, t.revision)
@@ -65,15 +65,9 @@ func (c *Core) keepReplaced(e *file, t *transfer, stored *entry.Stored) {
 	c.save(e)
 }
 
-func withBody(shown, body *entry.Stored) *entry.Stored {
-	s := shown.CloneVT()
-	s.Body, s.Record, s.Partial, s.Version, s.Fresh, s.Coming = body.Body, body.Record, body.Partial, body.Version, body.Fresh, false
-	return s
-}
-
 // changeBody puts another body under what an entry shows. Applications see no change.
 func (c *Core) changeBody(e *file, stored *entry.Stored) {
-	e.Saved = withBody(e.Saved, stored)
+	e.Saved = e.Saved.WithBody(stored)
 	c.save(e)
 	if n := c.byEntry[e.key]; n != nil && n.version != nil {
 		n.version.Close()
