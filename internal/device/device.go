@@ -159,7 +159,7 @@ func (d *Device) open(cfg Config) error {
 	syncing.Site = neighbours.Host{Store: given, Giving: cfg.Giving}
 	d.syncer = syncer.New(syncing)
 	if d.state != "" {
-		d.downloads = downloads.New(d.syncer.TellDownloads)
+		d.downloads = downloads.New(d.syncer.TellDownloads, d.syncer.AnnounceDownloads)
 	}
 	d.syncer.SetLimits(d.settings.UploadLimit.Bytes, d.settings.DownloadLimit.Bytes)
 	if err := d.openCore(cfg); err != nil {

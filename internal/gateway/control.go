@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"bytes"
 	"context"
 
 	"vouch/internal/gateway/holdings"
@@ -33,5 +34,22 @@ func (s *Server) tellWipe(ctx context.Context, conn *rpc.Conn, told *wire.Wipe) 
 
 // tellDownloads serves a folder's former members too, since their last downloads matter most.
 func (s *Server) tellDownloads(ctx context.Context, c *session, told *wire.Downloads) (*wire.Empty, error) {
-	return s.meta.TellDownloads(ctx, &wire.Downloads{Folder: told.Folder, Device: c.device.peer.Name, User: c.device.access.Load().user, Seqs: told.Seqs, Revisions: told.Revisions, AgesMs: told.AgesMs})
+	reply, err := s.meta.TellDownloads(ctx, c.downloadsIn(told))
+	if err == nil {
+		c.untold.Reported(told.Folder)
+	}
+	return reply, err
+}
+
+func (s *Server) announceDownloads(_ context.Context, c *session, some *wire.Downloads) (*wire.Empty, error) {
+	return &wire.Empty{}, c.untold.Add(c.conn.Context(), c.downloadsIn(some), func(all *wire.Downloads) { //nolint:contextcheck // It outlives the call.
+		ctx, cancel := context.WithTimeout(s.life, workTimeout)
+		defer cancel()
+		_, _ = s.meta.TellDownloads(ctx, all) // A device that returns tells of them too.
+	})
+}
+
+// downloadsIn copies only what a device may say.
+func (c *session) downloadsIn(told *wire.Downloads) *wire.Downloads {
+	return &wire.Downloads{Folder: told.Folder, Device: c.device.peer.Name, User: c.device.access.Load().user, Seqs: told.Seqs, Revisions: bytes.Clone(told.Revisions), AgesMs: told.AgesMs}
 }

@@ -139,6 +139,7 @@ func (s *Server) Register(mux *rpc.Mux) {
 	wire.GatewayFolders.Handle(mux, serve(s, s.folders))
 	wire.GatewayTellHeld.Handle(mux, serve(s, s.tellHeld))
 	wire.GatewayDownloads.Handle(mux, serve(s, s.tellDownloads))
+	wire.GatewayAnnounceDownloads.Handle(mux, serve(s, s.announceDownloads))
 	wire.GatewayReport.Handle(mux, serve(s, s.report))
 	wire.GatewayRenew.Handle(mux, serve(s, s.renew))
 	wire.GatewayWipe.Handle(mux, s.tellWipe)

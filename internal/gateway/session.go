@@ -12,6 +12,7 @@ import (
 
 	"vouch/internal/gateway/journey"
 	"vouch/internal/gateway/tracker"
+	"vouch/internal/gateway/untold"
 	"vouch/internal/identity"
 	"vouch/internal/rpc"
 	"vouch/internal/wire"
@@ -31,6 +32,7 @@ type session struct {
 	trail     trail
 	progress  progress
 	place     tracker.Place
+	untold    untold.Downloads
 	hello     atomic.Pointer[wire.HelloRequest] // Nil on a bulk connection.
 	instance  atomic.Uint64                     // As in its first hello, from before that is answered.
 	authority atomic.Uint32                     // The number of the one that signed the device's certificate.

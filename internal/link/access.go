@@ -20,3 +20,8 @@ func (c *Client) TellHeld(ctx context.Context, held *wire.HeldFiles) (*wire.Acce
 func (c *Client) TellDownloads(ctx context.Context, told *wire.Downloads) (*wire.Empty, error) {
 	return call(ctx, c, wire.GatewayDownloads, told)
 }
+
+// AnnounceDownloads has the gateway keep some until they are told.
+func (c *Client) AnnounceDownloads(ctx context.Context, some *wire.Downloads) (*wire.Empty, error) {
+	return call(ctx, c, wire.GatewayAnnounceDownloads, some)
+}

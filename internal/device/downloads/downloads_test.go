@@ -3,6 +3,7 @@ package downloads_test
 import (
 	"context"
 	"errors"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -16,7 +17,7 @@ import (
 func TestABusyDeviceTellsOfEveryDownloadOnceAMinute(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		told := make(chan int, 1000)
-		log := downloads.New(func(_ context.Context, some *wire.Downloads) error { told <- len(some.Seqs); return nil })
+		log := downloads.New(func(_ context.Context, some *wire.Downloads) error { told <- len(some.Seqs); return nil }, ignore)
 		go log.Run(t.Context())
 		for seq := range uint64(6000) {
 			log.Fetched(7, revision(seq))
@@ -36,7 +37,7 @@ func TestWhatCouldNotBeToldKeepsItsTime(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var ages [][]uint64
 		failure := errors.New("offline")
-		log := downloads.New(func(_ context.Context, some *wire.Downloads) error { ages = append(ages, some.AgesMs); return failure })
+		log := downloads.New(func(_ context.Context, some *wire.Downloads) error { ages = append(ages, some.AgesMs); return failure }, ignore)
 		log.Fetched(7, revision(1))
 		log.Tell(t.Context())
 		time.Sleep(time.Second)
@@ -46,6 +47,28 @@ func TestWhatCouldNotBeToldKeepsItsTime(t *testing.T) {
 		require.Equal(t, [][]uint64{{0}, {1000}}, ages)
 	})
 }
+
+func TestEachDownloadIsAnnouncedOrToldWithinASecond(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var heard sync.Map
+		hear := func(_ context.Context, some *wire.Downloads) error {
+			for _, seq := range some.Seqs {
+				heard.Store(seq, true)
+			}
+			return nil
+		}
+		log := downloads.New(hear, hear)
+		go log.Run(t.Context())
+		for seq := range uint64(100) {
+			log.Fetched(7, revision(seq+1))
+			time.Sleep(1001 * time.Millisecond)
+			_, has := heard.Load(seq + 1)
+			require.True(t, has, seq)
+		}
+	})
+}
+
+func ignore(context.Context, *wire.Downloads) error { return nil }
 
 func revision(seq uint64) *wire.Revision {
 	return &wire.Revision{Seq: seq, Content: &wire.Content{Size: 1}}
