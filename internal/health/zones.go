@@ -20,7 +20,7 @@ const (
 func ZoneWarnings(m *wire.ClusterMap) []string {
 	_, warnings := huddledGroups(m)
 	layout := placement.New(m)
-	if zones := placement.CountZones(layout.Servers); !layout.Zoned() && zones < len(layout.Servers) {
+	if zones := layout.Zones(); !layout.Zoned() && placement.CountZones(layout.Servers) < len(layout.Servers) {
 		warnings = append(warnings, fmt.Sprintf("zones that have block servers: %d. With fewer than %d, every copy of a save can be in one", zones, placement.ZonesToOutlast))
 	}
 	return append(warnings, narrowRoles(m)...)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"vouch/internal/identity"
 	"vouch/internal/meta/control"
 	"vouch/internal/meta/formats"
 	"vouch/internal/meta/kv"
@@ -30,15 +31,27 @@ func (s *Server) replicate(ctx context.Context) {
 // answering lists the awaited servers that run.
 func (s *Server) answering(ctx context.Context, m *wire.ClusterMap) (names []string) {
 	for _, server := range m.GetServers() {
-		if peer, err := s.peers.Server(server.Name); err == nil && server.Awaited {
-			asking, cancel := context.WithTimeout(ctx, clockTimeout)
-			if _, err := wire.MetaClock.Do(asking, peer, &wire.Empty{}); err == nil {
-				names = append(names, server.Name)
-			}
-			cancel()
+		if server.Awaited && s.ping(ctx, server) == nil {
+			names = append(names, server.Name)
 		}
 	}
 	return names
+}
+
+func (s *Server) ping(ctx context.Context, server *wire.Server) error {
+	ctx, cancel := context.WithTimeout(ctx, clockTimeout)
+	defer cancel()
+	if server.Role == string(identity.Block) {
+		peer := s.cfg.Dialer.To(server.Name).Client(server.Address, identity.Block, nil)
+		defer peer.Close()
+		_, err := wire.BlockStatus.Do(ctx, peer, &wire.BlockStatusRequest{})
+		return err
+	}
+	peer, err := s.peers.Server(server.Name)
+	if err == nil {
+		_, err = wire.MetaClock.Do(ctx, peer, &wire.Empty{})
+	}
+	return err
 }
 
 // markRecovery tells the control group that it has gone back, which only its terms and the maps that servers keep can show.

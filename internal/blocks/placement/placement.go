@@ -65,7 +65,7 @@ func New(cluster *wire.ClusterMap) *Layout {
 			active = append(active, server)
 		}
 	}
-	l.active, l.zones, l.activeZones = len(active), CountZones(l.Servers), CountZones(active)
+	l.active, l.zones, l.activeZones = len(active), CountZones(started(l.Servers)), CountZones(started(active))
 	return l
 }
 

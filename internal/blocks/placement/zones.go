@@ -29,6 +29,18 @@ func CountZones(servers []*wire.Server) int {
 	return len(zones)
 }
 
+func started(servers []*wire.Server) []*wire.Server {
+	return slices.DeleteFunc(slices.Clone(servers), (*wire.Server).GetAwaited)
+}
+
+// Widens reports a server that would bring a new zone to a layout which is not yet Zoned.
+func (l *Layout) Widens(server *wire.Server) bool {
+	return !l.Zoned() && CountZones(append(started(l.Servers), server)) > l.zones
+}
+
+// Zones counts those in which a server has run.
+func (l *Layout) Zones() int { return l.zones }
+
 // Zoned reports whether saves have to outlast the loss of a zone. One that is being drained counts until it is removed.
 func (l *Layout) Zoned() bool { return l.zones >= ZonesToOutlast }
 

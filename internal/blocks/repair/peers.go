@@ -235,6 +235,7 @@ func (r *Repairer) Status(request *wire.BlockStatusRequest) (*wire.BlockStatusRe
 // CaughtUp says why this server may still lack blocks that it should hold. A peer that stays
 // silent is not waited for, or one dead server would keep the others from ever being ready.
 // But what two silent peers still owe, or the only peer, may come from nowhere else. A full disk can take no more.
+// On an empty disk every peer owes, unless one has said that there is nothing to hold, as in a new cluster.
 func (r *Repairer) CaughtUp() error {
 	layout := r.cfg.Layout()
 	if !placement.Has(layout.Servers, r.cfg.Name) {
@@ -244,13 +245,15 @@ func (r *Repairer) CaughtUp() error {
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	isServedBy := func(server *wire.Server) bool { return r.peer(server.Name).servedUs }
+	lacksAll := r.beganEmpty && (r.cfg.Store.Usage().Copies > 0 || !slices.ContainsFunc(layout.Servers, isServedBy))
 	var skipped, owing int
 	for _, server := range layout.Servers {
 		p := r.peer(server.Name)
 		if r.caughtUp || server.Name == r.cfg.Name || p.servedUs {
 			continue
 		}
-		if skipped++; p.owesUs {
+		if skipped++; p.owesUs || lacksAll {
 			owing++
 		}
 		if silent := p.failed && r.cfg.Clock().Sub(p.heard).Abs() > silenceToIgnore; !silent || owing >= min(placement.Copies, len(layout.Servers))-1 {

@@ -68,14 +68,15 @@ type Repairer struct {
 	saving   sync.Mutex     // Orders the changes to what the store remembers.
 	payers   sync.WaitGroup // One for each slow server.
 
-	mu       sync.Mutex
-	peers    map[string]*peer
-	swept    *placement.Layout // The layout that unswept accounts for. Only Work changes it.
-	unswept  sweeps
-	fed      uint64    // How much of the feed is settled.
-	feedRead time.Time // When it was last read to its end.
-	caughtUp bool
-	losses   uint64
+	mu         sync.Mutex
+	peers      map[string]*peer
+	swept      *placement.Layout // The layout that unswept accounts for. Only Work changes it.
+	unswept    sweeps
+	fed        uint64    // How much of the feed is settled.
+	feedRead   time.Time // When it was last read to its end.
+	caughtUp   bool
+	beganEmpty bool
+	losses     uint64
 }
 
 // LastMap returns the map that the store was last repaired under. Call it before Run.
@@ -90,6 +91,7 @@ func New(cfg Config) (*Repairer, error) {
 		return nil, err
 	}
 	r := &Repairer{cfg: cfg, boot: cfg.Store.Mark().Boot, peers: map[string]*peer{}, swept: placement.New(&cluster)}
+	r.beganEmpty = cfg.Store.Usage().Copies == 0
 	copy(r.unswept.waiting[:], state.Unswept)
 	if !state.ZoneKeys && wire.SpellAZoneTwice(r.swept.Servers) { // Any block may have other homes now.
 		for _, p := range r.occupied() {

@@ -190,6 +190,7 @@ func TestMostExposedBlocksGoFirst(t *testing.T) {
 
 func TestOnlyAPeerThatFailsIsNotWaitedFor(t *testing.T) {
 	s := newScene(t, "ab")
+	s.repairer.beganEmpty = false
 	require.Error(t, s.repairer.CaughtUp())
 	s.now = s.now.Add(time.Minute)
 	require.ErrorContains(t, s.repairer.CaughtUp(), "catching up from b", "its answer may only be slow")
@@ -198,8 +199,22 @@ func TestOnlyAPeerThatFailsIsNotWaitedFor(t *testing.T) {
 	require.NoError(t, s.repairer.CaughtUp())
 }
 
+func TestAnEmptyServerIsNotReadyWhileItsBlocksMayBeOnlyOnSilentPeers(t *testing.T) {
+	s := newScene(t, "abcd")
+	s.down["b"], s.down["c"], s.down["d"] = true, true, true
+	s.work()
+	s.work()
+	require.Error(t, s.repairer.CaughtUp())
+	s.down["b"], s.served = false, "b"
+	s.work()
+	require.NoError(t, s.repairer.CaughtUp(), "the cluster is new")
+	s.store(1)
+	require.Error(t, s.repairer.CaughtUp())
+}
+
 func TestACutInMidRefillMakesNoServerReady(t *testing.T) {
 	s := newScene(t, "abc")
+	s.repairer.beganEmpty = false
 	silence := func(names string) error {
 		for _, name := range []string{"b", "c"} {
 			s.down[name] = strings.Contains(names, name)

@@ -110,7 +110,7 @@ func (e *edit) putServer(server *wire.Server) (string, error) {
 		return "", err
 	}
 	if e.command.Format >= formats.Upkeep {
-		server.Awaited = awaits(e.clusterMap, server)
+		server.Awaited = awaits(e.clusterMap, server, e.command.Format)
 	}
 	servers, err := withServer(e.clusterMap.Servers, server)
 	if err != nil {

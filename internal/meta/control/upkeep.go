@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"vouch/internal/blocks/placement"
 	"vouch/internal/identity"
 	"vouch/internal/meta/formats"
 	"vouch/internal/meta/kv"
@@ -37,29 +38,38 @@ func IsMisplaced(m *wire.ClusterMap, format uint32) bool {
 
 // awaits reports a metadata server that is to get no groups until it has answered. After a restart
 // a sole voter waits for every server that the map gives its group, so each of those must have run.
-func awaits(m *wire.ClusterMap, server *wire.Server) bool {
+// So must a block server before its zone counts, since with a third every save needs two.
+func awaits(m *wire.ClusterMap, server *wire.Server, format uint32) bool {
 	if old := m.Server(server.Name); old != nil {
 		return old.Awaited
+	} else if server.Role == string(identity.Block) {
+		return format >= formats.AwaitedZones && placement.New(m).Widens(server)
 	}
 	return server.Role == string(identity.Meta) && len(m.Groups[0].Servers) < Replicas
 }
 
 func (m *machine) replicate() {
 	clusterMap, heard := loadMap(m.tx), false
+	var actions []string
 	for _, name := range m.command.Answered {
-		if server := clusterMap.Server(name); server.GetAwaited() {
+		if server := clusterMap.Server(name); server.GetAwaited() && server.Role == string(identity.Block) {
+			server.Awaited, actions = false, append(actions, "count the zone of server "+name+", which runs")
+		} else if server.GetAwaited() {
 			server.Awaited, heard = false, true
 		}
 	}
-	if !heard && !LacksReplicas(clusterMap) && !IsMisplaced(clusterMap, m.command.Format) {
+	if heard || LacksReplicas(clusterMap) || IsMisplaced(clusterMap, m.command.Format) {
+		size := replicasFor(clusterMap.Servers)
+		clusterMap.Groups, _ = Assign(clusterMap.Servers, clusterMap.Groups, size, m.command.Format) // There are that many servers.
+		actions = append(actions, fmt.Sprintf("give each group %d replicas", size))
+	}
+	if len(actions) == 0 {
 		return
 	}
-	size := replicasFor(clusterMap.Servers)
-	clusterMap.Groups, _ = Assign(clusterMap.Servers, clusterMap.Groups, size, m.command.Format) // There are that many servers.
 	clusterMap.Version++
 	m.Map = clusterMap
 	kv.Save(m.tx, kv.Table(mapTag), m.Map)
-	m.record(m.command.Actor, []string{fmt.Sprintf("give each group %d replicas", size)}, nil)
+	m.record(m.command.Actor, actions, nil)
 }
 
 // WentBack reports that the group has been recovered since it last noted that, or has lost a map that it once committed.

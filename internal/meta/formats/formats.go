@@ -57,6 +57,7 @@ const (
 	MarkedLinks   = 7 // A symbolic link can have a mark of doubt.
 	MovedMarks    = 7 // A revision says that it ends a move to another folder.
 	PlacesSeen    = 7 // A deletion that names a former place is dropped, whoever moved the file.
+	Implicated    = 7 // Damage says whether the device was ever stopped for it.
 	CrowdedXattrs = 7 // Extended attributes that cannot be merged mark their revision.
 )
 
@@ -85,5 +86,6 @@ const (
 	NewestBackup   = 5 // Decisions count as kept only beside it.
 	LostKeys       = 5 // A wipe is ordered even for a name whose key a restore has lost.
 	RetiredTokens  = 5 // A farm token is revoked when its authority is retired.
+	AwaitedZones   = 5 // A block server's zone counts once it has run.
 	PublicSubjects = 5 // Accounts outlast a new client id.
 )
