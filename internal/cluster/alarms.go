@@ -56,7 +56,7 @@ func (a *Admin) ClearShown(ctx context.Context, id []byte, devices []string, sto
 	var left error
 	connected := a.Survey.Connected(ctx, devices)
 	for _, stop := range stops {
-		if brake.Stopped(stop) && !stop.Revoked && connected[stop.Device] != nil {
+		if brake.Stopped(stop) && !stop.ShutOut && connected[stop.Device] != nil {
 			left = errors.Join(left, rpc.Errorf(rpc.Invalid, "%s is connected and still stopped, so that alarm stays: approve or discard its changes", stop.Device))
 		} else if _, err := a.Meta.Brake(ctx, &wire.BrakeRequest{Folder: stop.Folder, Device: stop.Device, Verb: wire.BrakeRequest_CLEAR, StopNs: stop.LastNs}); err != nil {
 			return err

@@ -74,7 +74,7 @@ func (c *console) device(ctx context.Context, r *http.Request) (any, error) {
 	}
 	device := reader.Judge(ctx, list)[0]
 	away := device.Connection != "online"
-	clearable := slices.DeleteFunc(reader.Stops.Of(request.Device), func(b *wire.Brake) bool { return brake.Stopped(b) && (!away || b.Cleared) })
+	clearable := slices.DeleteFunc(reader.Stops.Of(request.Device), func(b *wire.Brake) bool { return brake.Stopped(b) && (!away && !b.ShutOut || b.Cleared) })
 	incidents, err := c.admin.Meta.Incidents(ctx, request)
 	return view{
 		"Key": keyOf(access.Device), "Held": held, "GivesUp": away && held.Count > 0 && !held.Cleared, "Clearable": clearable,
@@ -138,7 +138,7 @@ func (c *console) clear(ctx context.Context, r *http.Request) (next string, _ er
 	var stops []*wire.Brake
 	for _, shown := range r.Form["stop"] {
 		stop := &wire.Brake{Device: name}
-		if _, err := fmt.Sscan(shown, &stop.Folder, &stop.LastNs); err != nil || stop.LastNs == 0 {
+		if _, err := fmt.Sscan(shown, &stop.Folder, &stop.LastNs, &stop.ShutOut); err != nil || stop.LastNs == 0 {
 			return "", rpc.Errorf(rpc.Invalid, "Nothing was cleared: load the device's page again.")
 		}
 		stops = append(stops, stop)

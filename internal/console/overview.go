@@ -12,8 +12,12 @@ import (
 	"vouch/internal/wire"
 )
 
-// staleAfter outlasts the slowest survey, in which nothing answers.
-const staleAfter = 20 * time.Second
+const (
+	// lateAfter is how old a sample is once the next has taken as long as their pace. A survey is slow when servers do not answer.
+	lateAfter = 2 * sampleEvery
+	// staleAfter outlasts the slowest survey, in which nothing answers.
+	staleAfter = 20 * time.Second
+)
 
 // summary is the report, with the tables that explain it.
 type summary struct {
@@ -51,6 +55,9 @@ func (c *console) overview(context.Context, *http.Request) (any, error) {
 
 func summarize(latest *sample, now time.Time) summary {
 	r := health.Judge(latest.Facts)
+	if len(r.Problems) == 0 && now.Sub(latest.At) > lateAfter {
+		r.Doubts = append(r.Doubts, "some servers are slow to answer, so this page may be out of date")
+	}
 	problem := func(kind health.Kind, label, link string) tile {
 		return tile{r.Counts[kind], label, link, r.Counts[kind].N > 0}
 	}

@@ -22,11 +22,11 @@ func (s Stops) Of(device string) []*wire.Brake {
 	return filter(s.List, func(b *wire.Brake) bool { return b.Device == device })
 }
 
-// alarming leaves out the stop of a revoked device once its harm is undone, since nothing waits there.
+// alarming leaves out the stop of a device that is shut out once its harm is undone, since nothing waits there.
 func alarming(stops []*wire.Brake) []*wire.Brake {
 	return filter(stops, func(b *wire.Brake) bool {
 		standing, _ := brake.Damage(b)
-		return !b.Cleared && (!b.Revoked || standing > 0)
+		return !b.Cleared && (!b.ShutOut && !b.Revoked || standing > 0)
 	})
 }
 
@@ -70,8 +70,10 @@ func Standing(b *wire.Brake) string {
 }
 
 func describeStop(b *wire.Brake) string {
-	if b.Revoked || b.State == wire.Brake_DISCARDED {
-		return fmt.Sprintf("has left damage that passed the brake: in %q the %s that got through have not been undone. Rewind them, or clear the alarm", cmp.Or(b.FolderName, "a folder"), Standing(b))
+	if b.ShutOut || b.Revoked || b.State == wire.Brake_DISCARDED {
+		standing, _ := brake.Damage(b)
+		return fmt.Sprintf("has left damage that passed the brake: in %q the %s that got through %s not been undone. Rewind them, or clear the alarm",
+			cmp.Or(b.FolderName, "a folder"), Standing(b), english.PluralWord(int(standing), "has", "have"))
 	}
 	text := fmt.Sprintf("is stopped by the brake in %q for %s. That began at %s, and %d got through",
 		cmp.Or(b.FolderName, "a folder"), brake.Deed(b), date(b.BeganNs), brake.Through(b))

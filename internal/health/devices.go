@@ -181,7 +181,7 @@ func JudgeDevice(f DeviceFacts) Device {
 			d.Problems = append(d.Problems, problem)
 		}
 	}
-	note(len(f.Stops) > 0 && (!f.Device.Revoked || len(alarming(f.Stops)) > 0), "braked")
+	note(len(alarming(f.Stops)) > 0 || !f.Device.Revoked && slices.ContainsFunc(f.Stops, func(b *wire.Brake) bool { return !b.ShutOut }), "braked")
 	note(f.Record.GetFrozen(), "frozen")
 	held := f.Record.GetHeld().GetCount()
 	if held > 0 || seen == nil || seen.TellsHeld || f.Sighted.GetTellsHeld() && f.Connected != nil {

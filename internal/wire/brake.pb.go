@@ -166,10 +166,12 @@ type Brake struct {
 	EarlierScrambled uint32     `protobuf:"varint,20,opt,name=earlier_scrambled,json=earlierScrambled,proto3" json:"earlier_scrambled,omitempty"`
 	ByAdministrator  bool       `protobuf:"varint,21,opt,name=by_administrator,json=byAdministrator,proto3" json:"by_administrator,omitempty"` // The approval is an administrator's.
 	Episodes         []*Episode `protobuf:"bytes,22,rep,name=episodes,proto3" json:"episodes,omitempty"`                                       // Only in a record of damage. Oldest first.
+	Implicated       bool       `protobuf:"varint,25,opt,name=implicated,proto3" json:"implicated,omitempty"`                                  // Likewise: its latest harm stopped nothing here, and led up to a stop in another folder.
 	// Only in reports.
 	FolderName    string  `protobuf:"bytes,17,opt,name=folder_name,json=folderName,proto3" json:"folder_name,omitempty"`
-	Harmed        *Harmed `protobuf:"bytes,23,opt,name=harmed,proto3" json:"harmed,omitempty"`    // Unset by an older build.
-	Revoked       bool    `protobuf:"varint,24,opt,name=revoked,proto3" json:"revoked,omitempty"` // The device is.
+	Harmed        *Harmed `protobuf:"bytes,23,opt,name=harmed,proto3" json:"harmed,omitempty"`                   // Unset by an older build.
+	Revoked       bool    `protobuf:"varint,24,opt,name=revoked,proto3" json:"revoked,omitempty"`                // The device is.
+	ShutOut       bool    `protobuf:"varint,26,opt,name=shut_out,json=shutOut,proto3" json:"shut_out,omitempty"` // It may no longer write in the folder, or is revoked.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -351,6 +353,13 @@ func (x *Brake) GetEpisodes() []*Episode {
 	return nil
 }
 
+func (x *Brake) GetImplicated() bool {
+	if x != nil {
+		return x.Implicated
+	}
+	return false
+}
+
 func (x *Brake) GetFolderName() string {
 	if x != nil {
 		return x.FolderName
@@ -368,6 +377,13 @@ func (x *Brake) GetHarmed() *Harmed {
 func (x *Brake) GetRevoked() bool {
 	if x != nil {
 		return x.Revoked
+	}
+	return false
+}
+
+func (x *Brake) GetShutOut() bool {
+	if x != nil {
+		return x.ShutOut
 	}
 	return false
 }
@@ -952,7 +968,7 @@ var File_brake_proto protoreflect.FileDescriptor
 
 const file_brake_proto_rawDesc = "" +
 	"\n" +
-	"\vbrake.proto\x12\x05vouch\"\xdc\x06\n" +
+	"\vbrake.proto\x12\x05vouch\"\x97\a\n" +
 	"\x05Brake\x12\x16\n" +
 	"\x06folder\x18\x01 \x01(\x04R\x06folder\x12\x16\n" +
 	"\x06device\x18\x02 \x01(\tR\x06device\x12(\n" +
@@ -976,11 +992,15 @@ const file_brake_proto_rawDesc = "" +
 	"\x11earlier_destroyed\x18\x13 \x01(\rR\x10earlierDestroyed\x12+\n" +
 	"\x11earlier_scrambled\x18\x14 \x01(\rR\x10earlierScrambled\x12)\n" +
 	"\x10by_administrator\x18\x15 \x01(\bR\x0fbyAdministrator\x12*\n" +
-	"\bepisodes\x18\x16 \x03(\v2\x0e.vouch.EpisodeR\bepisodes\x12\x1f\n" +
+	"\bepisodes\x18\x16 \x03(\v2\x0e.vouch.EpisodeR\bepisodes\x12\x1e\n" +
+	"\n" +
+	"implicated\x18\x19 \x01(\bR\n" +
+	"implicated\x12\x1f\n" +
 	"\vfolder_name\x18\x11 \x01(\tR\n" +
 	"folderName\x12%\n" +
 	"\x06harmed\x18\x17 \x01(\v2\r.vouch.HarmedR\x06harmed\x12\x18\n" +
-	"\arevoked\x18\x18 \x01(\bR\arevoked\"O\n" +
+	"\arevoked\x18\x18 \x01(\bR\arevoked\x12\x19\n" +
+	"\bshut_out\x18\x1a \x01(\bR\ashutOut\"O\n" +
 	"\x05State\x12\f\n" +
 	"\bCOUNTING\x10\x00\x12\v\n" +
 	"\aSTOPPED\x10\x01\x12\f\n" +

@@ -15,27 +15,50 @@ import (
 )
 
 func approveCommand() *cobra.Command {
-	return &cobra.Command{
+	cmd := &cobra.Command{
 		Use:   "approve FOLDER...",
 		Short: "Send the changes that the brake stopped",
 		Long: `Send the changes that the brake stopped, and all others made in the folder so far.
 Later changes count towards the brake afresh.`,
 		Example: "  vouch approve ~/Vouch/shared && vouch wait",
 		Args:    cobra.MinimumNArgs(1),
-		RunE: eachTree(func(cmd *cobra.Command, at target) error {
-			decision, err := ask(cmd, at.state, device.CallApprove, at.path)
-			if decision.Released {
-				tell(cmd, "%s: approved. The changes are on their way.", cliutil.Text(at.path))
-			} else if err == nil {
-				tell(cmd, "%s: nothing is braked.", cliutil.Text(at.path))
-			}
-			if decision.Through+decision.Earlier > 0 {
-				tell(cmd, "What reached the others before the brake came on stays, unless you have undone it. If some was not meant, narrow this to its path:\n%s",
-					rewindLine(at, decision, decision.First))
-			}
-			return err
-		}),
 	}
+	tags := ifFlag(cmd)
+	cmd.RunE = eachTree(func(cmd *cobra.Command, at target) error {
+		if err := checkStop(cmd, at, tags()); err != nil {
+			return err
+		}
+		decision, err := ask(cmd, at.state, device.CallApprove, at.path)
+		if decision.Released {
+			tell(cmd, "%s: approved. The changes are on their way.", cliutil.Text(at.path))
+		} else if err == nil {
+			tell(cmd, "%s: nothing is braked.", cliutil.Text(at.path))
+		}
+		if decision.Through+decision.Earlier > 0 {
+			tell(cmd, "What reached the others before the brake came on stays, unless you have undone it. If some was not meant, narrow this to its path:\n%s",
+				rewindLine(at, decision, decision.First))
+		}
+		return err
+	})
+	return cmd
+}
+
+// checkStop fails if tags are given, and the folder's stop has none of them.
+func checkStop(cmd *cobra.Command, at target, tags []string) error {
+	if tags == nil {
+		return nil
+	}
+	status, err := ask(cmd, at.state, device.CallStatus, false)
+	if err != nil {
+		return err
+	}
+	tag := ""
+	for _, problem := range status.Problems {
+		if problem.Kind == report.Braked && problem.Path == at.path {
+			tag = problem.Tag
+		}
+	}
+	return report.Named{Path: at.path, If: tags}.Check(tag)
 }
 
 func discardCommand() *cobra.Command {
@@ -52,10 +75,12 @@ under the path, or all in the folder once nothing there is braked. The brake is 
 	}
 	undo := cmd.Flags().Bool("undo", false, "also undo what got past the brake, without asking")
 	tags, stopped := ifFlag(cmd), false
-	cmd.MarkFlagsMutuallyExclusive("if", "undo")
 	discard := eachTree(func(cmd *cobra.Command, at target) error {
-		if tags() != nil {
+		if tags() != nil && !*undo {
 			_, err := ask(cmd, at.state, device.CallDiscardIf, report.Named{Path: at.path, If: tags()})
+			return err
+		}
+		if err := checkStop(cmd, at, tags()); err != nil {
 			return err
 		}
 		decision, err := ask(cmd, at.state, device.CallDiscard, at.path)

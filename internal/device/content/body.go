@@ -29,6 +29,7 @@ type body struct {
 
 	mending  clock.Mutex // One repair at a time. Taken before mu.
 	incident *incident
+	repaired repairs
 
 	// The core takes mu under its own lock, so a repair frees it while it copies to quarantine or syncs.
 	mu      sync.RWMutex

@@ -65,8 +65,8 @@ func (v *Version) check(ctx context.Context, pace Pace, fill bool) error {
 	}
 	name := v.currentName()
 	item, err := v.finishCheck(name, evictions)
-	if item != "" {
-		v.store.report(Damage{Name: name, Quarantine: item, Err: err})
+	if further := v.body.repaired.end(); item != "" {
+		v.store.report(Damage{Name: name, Quarantine: item, Err: err, Further: further})
 	}
 	return err
 }

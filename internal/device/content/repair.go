@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"sync"
 
 	"vouch/internal/device/quarantine"
 	"vouch/internal/device/record"
@@ -23,6 +24,31 @@ const maxWholeEvidence = 64 << 20
 type incident struct {
 	item   string
 	ranges map[int64]bool // By offset. New damage to one of them is a new incident.
+}
+
+// repairs makes one fault of all that is mended in a body until a check of it ends, or a block fails again.
+type repairs struct {
+	mu     sync.Mutex
+	blocks map[int]bool
+}
+
+// add reports whether a block's damage is part of a fault that is known.
+func (r *repairs) add(block int) (further bool) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if further = r.blocks != nil && !r.blocks[block]; !further {
+		r.blocks = map[int]bool{}
+	}
+	r.blocks[block] = true
+	return further
+}
+
+// end reports whether there was one.
+func (r *repairs) end() (had bool) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	had, r.blocks = r.blocks != nil, nil
+	return had
 }
 
 // repair returns a good copy of a block that did not verify, and stores it.
@@ -116,7 +142,7 @@ func (v *Version) fetchAndMend(ctx context.Context, block int) ([]byte, error) {
 	evictions := v.body.evictions.Load()
 	item, damaged, err := v.mend(name, block, good)
 	if damaged {
-		v.store.report(Damage{Name: name, Quarantine: item, Err: err})
+		v.store.report(Damage{Name: name, Quarantine: item, Err: err, Further: err == nil && v.body.repaired.add(block)})
 	}
 	if err == nil {
 		v.notePresent(block, good, evictions)

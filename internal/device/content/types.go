@@ -93,6 +93,7 @@ type Damage struct {
 	Name       Name
 	Quarantine string // The item that holds the bad bytes, if there were any to keep.
 	Err        error  // Nil once repaired. ErrFlipped says nothing of the file. Otherwise Check it again later.
+	Further    bool   // It is another part of damage that has just been reported.
 }
 
 // ID names a body, or a draft and the version that it becomes. It is never zero.

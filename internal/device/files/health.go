@@ -115,8 +115,10 @@ func (c *Core) hearDamage() {
 		case errors.Is(damage.Err, content.ErrFlipped):
 			c.noteFlip(damage.Name.Path)
 		case damage.Err == nil:
-			c.repaired++
-			c.noteIncident(damage.Name.Path, verdict.OfFound(verdict.Found{}))
+			if !damage.Further {
+				c.repaired++
+				c.noteIncident(damage.Name.Path, verdict.OfFound(verdict.Found{}))
+			}
 			if e != nil {
 				c.mirror.Mark(f.shared(), e.Place, false) // The repair may have had to make its body anew.
 			}

@@ -36,6 +36,7 @@ func (w *Work) Report(s *report.Status, f *tree.Folder, unsent int) {
 	s.Braked, s.Pending = s.Braked+len(braked), s.Pending-unsent
 	s.AddUnsynced(f.Name, "the changes to %d files stay on this device, because %s", len(braked), last.Message)
 	s.Mark(report.Braked)
+	s.Problems[len(s.Problems)-1].Tag = report.TagOf(report.Braked, f.Id, w.unsent(f)[0].Op.Id) // A stop lasts while its first change waits.
 	for _, o := range braked[:min(len(braked), shownBraked)] {
 		s.Add(tree.PathOfOp(w.core, o), "braked")
 	}

@@ -10,10 +10,11 @@ import (
 
 	"vouch/internal/health"
 	"vouch/internal/meta/metaclient"
+	"vouch/internal/rpc"
 	"vouch/internal/wire"
 )
 
-// Stops asks every shard whom the brake has stopped. No stop counts as cleared while its device is connected.
+// Stops asks every shard whom the brake has stopped. No stop counts as cleared while its device is connected and may write there.
 func (s *Surveyor) Stops(ctx context.Context) (stops health.Stops) {
 	ctx, cancel := context.WithTimeout(ctx, answerTimeout)
 	defer cancel()
@@ -23,7 +24,9 @@ func (s *Surveyor) Stops(ctx context.Context) (stops health.Stops) {
 	for i, shard := range shards {
 		asking.Go(func() {
 			replies[i], _ = s.meta.Stops(ctx, shard)
-			s.nameFolders(ctx, replies[i].GetStops())
+			if replies[i] != nil {
+				replies[i].Stops = s.nameFolders(ctx, replies[i].Stops)
+			}
 		})
 	}
 	asking.Wait()
@@ -47,29 +50,35 @@ func (s *Surveyor) describeDevices(ctx context.Context, stops []*wire.Brake) {
 			cleared = append(cleared, stop.Device)
 		}
 		asking.Go(func() error {
-			list, err := s.meta.Devices(ctx, &wire.ListRequest{Prefix: stop.Device, Limit: 1})
-			stop.Revoked = slices.ContainsFunc(list.GetDevices(), func(d *wire.Device) bool { return d.Name == stop.Device && d.Revoked })
+			access, err := s.meta.Access(ctx, &wire.AccessRequest{Device: stop.Device})
+			writes := func(g *wire.Grant) bool {
+				return g.Folder.GetId() == stop.Folder && g.Permission == wire.Permission_WRITE
+			}
+			stop.Revoked = access.GetDevice().GetRevoked()
+			stop.ShutOut = stop.Revoked || err == nil && !slices.ContainsFunc(access.Grants, writes)
 			return err
 		})
 	}
 	connected := s.Connected(ctx, cleared)
 	_ = asking.Wait() // A device is in good standing unless it is known not to be.
 	for _, stop := range stops {
-		stop.Cleared = stop.Cleared && connected[stop.Device] == nil
+		stop.Cleared = stop.Cleared && (stop.ShutOut || connected[stop.Device] == nil)
 	}
 }
 
-// nameFolders takes stops in order of folder.
-func (s *Surveyor) nameFolders(ctx context.Context, stops []*wire.Brake) {
-	var folder *wire.Folder
+// nameFolders leaves out the stops in deleted folders, which harm nobody, and whose names may be others' by now.
+func (s *Surveyor) nameFolders(ctx context.Context, stops []*wire.Brake) []*wire.Brake {
+	names, deleted := map[uint64]string{}, map[uint64]bool{}
 	for _, stop := range stops {
-		if folder.GetId() != stop.Folder {
+		if names[stop.Folder] == "" {
 			list, err := s.meta.Folders(ctx, &wire.ListRequest{FolderId: stop.Folder})
 			if err != nil {
-				return
+				break
 			}
-			folder = list.Folders[0]
+			named, err := s.meta.Folder(ctx, list.Folders[0].Name)
+			names[stop.Folder], deleted[stop.Folder] = list.Folders[0].Name, rpc.CodeOf(err) == rpc.NotFound || err == nil && named.Id != stop.Folder
 		}
-		stop.FolderName = folder.Name
+		stop.FolderName = names[stop.Folder]
 	}
+	return slices.DeleteFunc(stops, func(stop *wire.Brake) bool { return deleted[stop.Folder] })
 }

@@ -71,7 +71,9 @@ func (s shard) implicate(v view, b *wire.Brake, beganNs, nowNs int64) {
 	if s.format < formats.Episodes {
 		kv.Save(s.tx, v.damageKey(b.Device), s.Brake.Damage[0])
 	} else {
-		recordDamage(s.tx, b, nowNs)
+		harm := b.CloneVT()
+		harm.Implicated = s.format >= formats.Implicated
+		recordDamage(s.tx, harm, nowNs)
 		s.Brake.Damage[0] = v.damage(b.Device)
 	}
 	kv.Save(s.tx, v.brakeKey(b.Device), brake.Reported(b))
