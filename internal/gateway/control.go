@@ -25,7 +25,7 @@ func (s *Server) tellHeld(ctx context.Context, c *session, held *wire.HeldFiles)
 
 // tellWipe is the one call that a revoked device may make.
 func (s *Server) tellWipe(ctx context.Context, conn *rpc.Conn, told *wire.Wipe) (*wire.Wipe, error) {
-	order, err := s.meta.TellWipe(ctx, &wire.Wipe{Device: conn.Peer().Name, Key: conn.Peer().Key, Report: told.Report})
+	order, err := s.meta.TellWipe(ctx, &wire.Wipe{Device: conn.Peer().Name, Key: conn.Peer().Key, IssuedNs: conn.Peer().IssuedNs, Report: told.Report})
 	if err == nil && order.OrderedNs != 0 && told.Claim != nil {
 		order.Proofs, err = holdings.Prove(ctx, s.meta, s.blocks, s.load.rereads, told.Claim)
 	}

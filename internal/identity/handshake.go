@@ -84,6 +84,9 @@ func (c *Credentials) verify(certs []*x509.Certificate) (Peer, error) {
 func presented(cert *x509.Certificate) (Peer, error) {
 	peer, err := PeerOf(cert)
 	peer.Authority, peer.Expired = 1, peer.Role == Admin && time.Now().After(cert.NotAfter)
+	if peer.Role == Device {
+		peer.IssuedNs = cert.NotAfter.Add(-lifetime).UnixNano()
+	}
 	return peer, err
 }
 

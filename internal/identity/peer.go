@@ -39,7 +39,8 @@ type Peer struct {
 
 	// A handshake sets these. Authority is the number of the newest known one that vouches for the peer.
 	Authority int
-	Expired   bool // Only an administrator's certificate gets so far.
+	Expired   bool  // Only an administrator's certificate gets so far.
+	IssuedNs  int64 // When a device's certificate was.
 }
 
 func (p Peer) String() string { return string(p.Role) + " " + p.Name }

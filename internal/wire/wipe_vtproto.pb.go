@@ -31,6 +31,7 @@ func (m *Wipe) CloneVT() *Wipe {
 	r.ReportedNs = m.ReportedNs
 	r.Restored = m.Restored
 	r.Claim = m.Claim.CloneVT()
+	r.IssuedNs = m.IssuedNs
 	if rhs := m.Key; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -149,6 +150,9 @@ func (this *Wipe) EqualVT(that *Wipe) bool {
 			}
 		}
 	}
+	if this.IssuedNs != that.IssuedNs {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -255,6 +259,11 @@ func (m *Wipe) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IssuedNs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.IssuedNs))
+		i--
+		dAtA[i] = 0x48
 	}
 	if len(m.Proofs) > 0 {
 		for iNdEx := len(m.Proofs) - 1; iNdEx >= 0; iNdEx-- {
@@ -460,6 +469,9 @@ func (m *Wipe) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.IssuedNs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.IssuedNs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -765,6 +777,25 @@ func (m *Wipe) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IssuedNs", wireType)
+			}
+			m.IssuedNs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.IssuedNs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1284,6 +1315,25 @@ func (m *Wipe) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IssuedNs", wireType)
+			}
+			m.IssuedNs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.IssuedNs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

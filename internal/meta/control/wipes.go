@@ -37,21 +37,33 @@ func WipeOf(r kv.Reader, asker *wire.Wipe) (_ *wire.Wipe, err error) {
 // noKey stands for that of a name which has none listed.
 var noKey = []byte{0}
 
-// orderFor returns a device's order, or nil. A cluster that has gone back may have lost a name's latest key, so an order that is
-// given there by name holds for each key of that name which the cluster has not listed since. An earlier order knew its key.
+// orderFor returns a device's order, or nil.
 func orderFor(r kv.Reader, asker *wire.Wipe) *wire.Wipe {
-	order, restored := kv.Load[wire.Wipe](r, wipeKey(asker)), loadState(r).Restored
-	ended := lastDecision(r, &wire.Restriction{Device: asker.Device, Kind: wire.Restriction_REVOCATION, Key: asker.Key})
-	if order != nil || restored == 0 || ended.GetRestored() == restored || bytes.Equal(asker.Key, lastKey(loadDevice(r, asker.Device))) {
+	order := kv.Load[wire.Wipe](r, wipeKey(asker))
+	if order != nil || bytes.Equal(asker.Key, lastKey(loadDevice(r, asker.Device))) {
 		return order
 	}
 	kv.Scan(r, wipesKey(asker.Device), wipesKey(asker.Device).End(), func(key, value []byte) bool {
-		if given := kv.Decode[wire.Wipe](key, value); given.Restored == restored {
+		if given := kv.Decode[wire.Wipe](key, value); reachesLostKey(r, given, asker) {
 			order = given
 		}
 		return order == nil
 	})
 	return order
+}
+
+// reachesLostKey says whether an order holds for another key than its own. One that is given by name in a cluster that has gone back
+// is for the name's latest device, which the cluster may have lost. That is neither one that ended earlier, nor one that came later.
+func reachesLostKey(r kv.Reader, order, asker *wire.Wipe) bool {
+	endOf := func(w *wire.Wipe) *wire.Restriction {
+		return lastDecision(r, &wire.Restriction{Device: w.Device, Kind: wire.Restriction_REVOCATION, Key: w.Key})
+	}
+	ended := endOf(asker)
+	if order.Restored == 0 || ended != nil && (compareDecisions(ended, endOf(order)) < 0 || ended.Restored >= order.Restored) {
+		return false
+	}
+	// Until the cluster goes back again, it knows every later one.
+	return order.Restored == loadState(r).Restored || asker.IssuedNs != 0 && asker.IssuedNs <= order.OrderedNs
 }
 
 func lastKey(device *wire.Device) []byte {
@@ -67,7 +79,10 @@ func (m *machine) orderWipes(all []*wire.Wipe) error {
 	for _, given := range all {
 		device, order := loadDevice(m.tx, given.Device), &wire.Wipe{Device: given.Device, Key: given.Key, OrderedNs: cmp.Or(given.OrderedNs, m.command.TimeNs)}
 		if len(order.Key) == 0 {
-			if order.Key = device.GetPublicKey(); m.command.Format >= formats.LostKeys {
+			order.Key = device.GetPublicKey()
+		}
+		if m.command.Format >= formats.LostKeys {
+			if order.Restored = given.Restored; len(given.Key) == 0 {
 				order.Restored = m.state.Restored
 			}
 		}
@@ -96,7 +111,7 @@ func (m *machine) orderWipes(all []*wire.Wipe) error {
 
 // renews reports an order by name that is given again after another restore, while its device's key is still unknown.
 func renews(order, old *wire.Wipe) bool {
-	return order.Restored != 0 && order.Restored != old.Restored && AwaitsReport(old) && (old.Restored != 0 || bytes.Equal(old.Key, noKey))
+	return order.Restored > old.Restored && AwaitsReport(old) && (old.Restored != 0 || bytes.Equal(old.Key, noKey))
 }
 
 // recordWipe audits only a device's first success, so that a thief's cannot fill the log.
