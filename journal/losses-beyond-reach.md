@@ -1,6 +1,6 @@
 # Losses that no rule can undo, and those that are still open
 
-A model went through the losses that the journal admits, by reading. None of the open ones has had a fix tried.
+A model went through the losses that the journal admits, by reading.
 
 ## No fix is possible
 
@@ -22,5 +22,5 @@ A model went through the losses that the journal admits, by reading. None of the
 
 | Loss | Lead | Marked test |
 |---|---|---|
-| One flipped bit in an unsent save costs that save | A page's CRC-32C locates one bit, and the block's hash would confirm the repair | `TestOneFlippedBitInAnOnlyCopyIsMended` |
+| One flipped bit in an unsent save costs that save | A page's CRC-32C locates one bit, and the block's hash confirms the repair. [That works](fixes-that-wait.md) | `TestOneFlippedBitInAnOnlyCopyIsMended` |
 | A restore brings back history that was dropped after the backup, and that fills the quota | The repeat keeps what was current at the backup, since a lost copy may have been the reason for deleting it. The order would have to record that there was none | `issues/resending-after-a-restore/restore-brings-back-dropped-history` |

@@ -60,7 +60,7 @@ var (
 var (
 	MetaWatch       = rpc.NewCall[WatchRequest, WatchReply](240, "meta.watch", metaMapReader...)
 	MetaRenew       = rpc.NewCall[Empty, CertificateReply](241, "meta.renew", metaMapReader...).Renews() // Or to any other.
-	MetaAccess      = rpc.NewCall[AccessRequest, AccessReply](242, "meta.access", metaFolderUser...)
+	MetaAccess      = rpc.NewCall[AccessRequest, AccessReply](242, "meta.access", identity.Gateway, identity.Admin, identity.Meta)
 	MetaCertificate = rpc.NewCall[CertificateRequest, CertificateReply](243, "meta.certificate", identity.Gateway)
 	MetaIncidents   = rpc.NewCall[IncidentReport, Empty](244, "meta.report-incidents", identity.Gateway)
 	MetaSightings   = rpc.NewCall[Sightings, Empty](245, "meta.report-sightings", identity.Gateway)

@@ -9,4 +9,4 @@
 | Two damaged files made a device sick | Each mended block was an incident, and so was a tail that had grown | All that is mended in one file is one, until a check of it ends or a block fails again | `TestADamagedFileCountsOnce` |
 | The first page stayed green for 7 s after two metadata servers died | It showed the last survey while the next waited for them | Once the next is late, the page is no longer green, and says why | `TestTheFirstPageIsNotGreenWhileItsSurveyWaitsForDeadServers` |
 
-**Cost.** A survey asks for the grants of each stopped device, and for each such folder by name.
+**Cost.** A survey asks for the grants of each stopped device, and for each such folder by name. Metadata servers, whose metrics rest on a survey, may now ask that too.

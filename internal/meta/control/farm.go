@@ -34,9 +34,10 @@ func nodesKey(token string) kv.Key { return kv.Table(nodeTag).Name(token) }
 func FarmTokens(r kv.Reader, request *wire.ListRequest) (_ *wire.FarmTokenList, err error) {
 	defer kv.Catch(&err)
 	tokens, next := list(r, request, named(farmTokenTag, request.Prefix), ascending, kv.Decode[wire.FarmToken])
+	overlaps := loadMap(r).GetTrust().GetOverlap() // A restore ends that too.
 	for _, token := range tokens {
 		token.Group = loadParty(r, granteeOf(wire.Party_GROUP, token.GroupId)).GetName()
-		token.Revoked = token.Revoked || hasLostConsole(r, token.Maker)
+		token.Revoked = token.Revoked || hasLostConsole(r, token.Maker) || token.Outgoing && !overlaps
 	}
 	return &wire.FarmTokenList{Tokens: tokens, NextPage: next}, nil
 }

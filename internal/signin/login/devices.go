@@ -47,11 +47,11 @@ func chooseDevice(user *wire.PartyDetail, was former, stem string) (name string,
 	return stem + strings.ToLower(rand.Text()[:4]), wire.Change_NOBODY, nil
 }
 
-// awaitsWipe reports an order that a new key would escape. After a restore it may name an earlier key than the state has.
+// awaitsWipe reports an order that a new key would escape. One that was given by name after a restore may have an earlier key than the state has.
 func (f former) awaitsWipe(device *wire.Device) bool {
-	keys := append([][]byte{device.LastKey()}, f.keys...)
 	return slices.ContainsFunc(f.wipes, func(w *wire.Wipe) bool {
-		return control.AwaitsReport(w) && slices.ContainsFunc(keys, func(key []byte) bool { return bytes.Equal(key, w.Key) })
+		isFor := func(key []byte) bool { return bytes.Equal(key, w.Key) }
+		return control.AwaitsReport(w) && (slices.ContainsFunc(f.keys, isFor) || w.Restored != 0 && isFor(device.LastKey()))
 	})
 }
 
