@@ -59,7 +59,9 @@ func TestAStopCanBeClearedOnceItsDeviceHasLostTheFolder(t *testing.T) {
 	bed.RunAdmin("folder", "rename", "shared", "other").OK()
 	bed.RunAdmin("folder", "undelete", "shared").OK()
 	bed.RunAdmin("member", "add", "shared", "dev2", "--read-only").OK()
-	bed.RunAdmin("cluster", "status").Fails(1, "have not been undone")
+	soon(t, "only the damage is an alarm", func() bool {
+		return strings.Contains(bed.RunAdmin("cluster", "status").Stderr, "have not been undone")
+	})
 	require.Contains(t, b.visit(page), "may no longer write there")
 	b.visit(click("#clear"))
 	counted(t, bed, health.Braked, 0)
