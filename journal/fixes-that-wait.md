@@ -4,5 +4,4 @@ These were written, and not tested enough to land. Apply one with `git apply -3`
 
 | Patch | Mends | Needs first |
 |---|---|---|
-| [filtered-saves](filtered-saves.patch) | A late failure does not mark what was filtered from its save | A run of `test/apps` |
 | [one-flipped-bit](one-flipped-bit.patch) | One flipped bit in an only copy of more than a page costs the save | Most tests of lost saves flip just one bit. Four in `device/content` then fail, and the rest would stop reaching what they test. Each needs a fault of two bits first |

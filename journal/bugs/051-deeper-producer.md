@@ -73,6 +73,6 @@ In those two shapes only a death by a signal counts now.
 
 **Cost.** A few more reads of `/proc` at each look at a producer that runs a pipeline.
 
-**Left.** An exception in those two shapes, which ends just as `ls absent` does. And `make | gzip >f` whose recipe is killed: a build's output counts as its log.
+**Left, and [since fixed](seen-failures-were-excused.md).** An exception in those two shapes, which ends just as `ls absent` does. And `make | gzip >f` whose recipe is killed: a build's output counts as its log.
 
 **Test.** "killed before a script's pipeline", the two after it, and "a group counts what is absent" with its neighbours, in `TestOnlyWhatAProgramEndedOnPurposeSyncs`.

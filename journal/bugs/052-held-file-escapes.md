@@ -110,6 +110,6 @@ Both need the very bytes, so a cache holds nothing. Counting every `cp` would ha
 
 **Cost.** If the held file was whole after all, and was backed up by `cp`, copying it in again from its source is held once.
 
-**Left.** A copy that goes out or comes back by another program, is changed outside, or returns after a `vouch discard` or a restart of the client. The client sees only bytes come in, as from any source. `tr a b <held | sponge f` leaves too, since a shell opens the input.
+**Left.** A copy that goes out or comes back by another program, is changed outside, or returns after a `vouch discard` or a restart of the client. The client sees only bytes come in, as from any source. `tr a b <held | sponge f` left too, since a shell opens the input, until [a later fix](producers-were-not-found.md).
 
 **Test.** `TestAHeldFileThatIsCopiedOutComesBackHeld`, `TestACopyOfAnIgnoredCopyOfAHeldFileStays`.

@@ -10,6 +10,6 @@
 
 **Cost.** None known.
 
-**Left.** The same by a program that is not on that list.
+**Left, and [since fixed](a-failed-jobs-deletion-stood.md).** The same by a program that is not on that list.
 
 **Test.** `TestABatchThatFailsOnAnotherFileSendsWhatItMadeOfADeletedOne`.

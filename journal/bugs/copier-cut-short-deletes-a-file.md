@@ -16,6 +16,6 @@ would undo those of an incremental `tar`. One that goes on later finds the name 
 
 **One that is cut off with the client** is known by the field that names the run of the machine after a power cut. For a copier it names the run of the client.
 
-**Left.** git, which also deletes on purpose and has the content.
+**Left, and [since fixed](a-failed-jobs-deletion-stood.md).** git, which also deletes on purpose and has the content.
 
 **Test.** `TestACopierThatIsCutShortAsItReplacesAFileDeletesNothing`, `TestACopierThatStallsOrLosesItsClientDeletesNothing`, `TestAFileThatIsMovedOutIsDeletedThoughItsMoverFails`. The real `install` was interrupted at its unlink by `strace`.

@@ -10,6 +10,6 @@
 
 **Cost.** None known.
 
-**Left.** A loop of builtins alone, where nothing dies.
+**Left, and [since fixed](seen-failures-were-excused.md).** A loop of builtins alone, where nothing dies.
 
 **Test.** "Ctrl-C in a loop's $(…)" in `TestOnlyWhatAProgramEndedOnPurposeSyncs`.

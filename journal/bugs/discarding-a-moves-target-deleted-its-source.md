@@ -4,7 +4,7 @@
 - **How it showed:** on a stopped device, `mv a b`, `vouch discard b` and `vouch approve` left `a` deleted for everyone. Its bytes were only in history and quarantine.
 - **Cause:** history follows the name, so that move is queued as a save of `b` and a deletion of `a`. Nothing tied the two.
 - **Fix:** a discarded save takes along the first later deletion of a file with its bytes, and so on through a chain of moves. That holds for `cp a b; rm a` too.
-- **What is left:** an empty file or a link that was moved so stays deleted.
+- **Left, and [since fixed](a-failed-jobs-deletion-stood.md):** an empty file or a link that was moved so stays deleted.
 - **Cost:** the source's own unsent saves go to quarantine with it. The deletion of a file that merely had equal bytes is undone.
 - **Test:** `TestDiscardingTheTargetOfAMoveBringsItsSourceBack`.
 

@@ -14,7 +14,7 @@ If no producer is found for a fork, or for an interpreter's child, the parent is
 
 **Cost.** The last file that such a child writes leaves up to 250 ms later, and is held if the parent fails in that time for another reason. A model testing the fix found a committed database held so; databases are now excepted.
 
-**Left.** Any other parent, such as `awk`, that has closed the pipe before the file is opened.
+**Left, and [since fixed](producers-were-not-found.md).** Any other parent, such as `awk`, that has closed the pipe before the file is opened.
 
 **Test.** `TestAFailingTarReplacesNoArchive`, `TestAParentThatEndsItsChildsInputMustNotFail`, and two endings of `TestOnlyWhatAProgramEndedOnPurposeSyncs`.
 

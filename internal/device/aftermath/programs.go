@@ -2,7 +2,9 @@ package aftermath
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
+	"maps"
 	"slices"
 	"time"
 
@@ -13,6 +15,7 @@ import (
 	"vouch/internal/device/held"
 	"vouch/internal/device/tree"
 	"vouch/internal/device/vfs"
+	"vouch/internal/wire"
 )
 
 // A save that awaits news is stored until that has come. The next run goes on waiting if it can, and otherwise marks the save.
@@ -33,9 +36,10 @@ type awaited struct {
 	watch    *Watch
 	folder   *tree.Folder
 	hasMoved bool
-	key      []byte     // Nil once it is deleted.
-	copies   []*awaited // They share its watch. The next run gives each its own.
-	isCopy   bool
+	key      []byte               // Nil once it is deleted.
+	copies   []*awaited           // The saves that were made from it share its watch. The next run gives each its own.
+	original *awaited             // Of a copy.
+	readers  map[finished.ID]bool // Until it is late.
 }
 
 func (a *awaited) store() {
@@ -45,7 +49,7 @@ func (a *awaited) store() {
 
 func (a *awaited) NoteLate() {
 	for _, row := range append(slices.Clip(a.copies), a) {
-		if row.WasLate = true; !row.isDeleted() {
+		if row.WasLate, row.readers = true, nil; !row.isDeleted() {
 			row.store()
 		}
 	}
@@ -98,6 +102,9 @@ func (w *Watch) await(e tree.File, s finished.Suspicion) *awaited {
 		w.serial++
 	}
 	a := &awaited{File: e.ID, Inode: e.Ino(), Boot: w.Boot, Suspicion: s, watch: w, folder: e.Folder, key: w.Awaited.In(e.Folder, w.serial)}
+	if !s.WasLate {
+		a.readers = map[finished.ID]bool{}
+	}
 	for i, p := range s.Programs {
 		info, _ := w.Processes.Describe(vfs.Process(p.ID))
 		s.Programs[i].Stamp = info.Stamp
@@ -115,8 +122,11 @@ func (w *Watch) Follow(u *finished.Use, save finished.Save, mark func(reason str
 // Sealing says how a save was made.
 type Sealing struct {
 	Opener   finished.ID
+	Makers   []finished.ID // All that opened, wrote or fed it.
 	Writer   string
-	Replaces bool // It keeps nothing of the last one.
+	Readers  map[finished.ID]bool // Of its draft.
+	Heirs    []tree.Key           // The files that were made from that.
+	Replaces bool                 // It keeps nothing of the last one.
 }
 
 func (a *awaited) suspects(id finished.ID) bool {
@@ -129,6 +139,7 @@ func (w *Watch) Sealed(e tree.File, how Sealing) {
 		w.Store(e.Ino(), nil)
 		return
 	}
+	originals := w.originalsOf(e, how)
 	for _, earlier := range slices.Clone(w.rows[e.Ino()]) {
 		if how.Replaces || earlier.suspects(how.Opener) {
 			earlier.deleteAlone()
@@ -137,31 +148,74 @@ func (w *Watch) Sealed(e tree.File, how Sealing) {
 			earlier.store()
 		}
 	}
-	if original := w.originalOf(e, how); original != nil {
-		s := original.Suspicion
-		s.Programs = slices.Clone(s.Programs)
-		row := w.await(e, s)
-		row.Growth, row.hasMoved, row.isCopy, original.copies = original.Growth, true, true, append(slices.DeleteFunc(original.copies, (*awaited).isDeleted), row)
-		row.store()
+	for original := range originals {
+		original.shareWith(e)
 	}
 	w.Store(e.Ino(), func(s finished.Suspicion) finished.Row { return w.await(e, s) })
+	for _, a := range w.rows[e.Ino()] {
+		if a.WasLate || a.Programs == nil {
+			continue
+		}
+		maps.Copy(a.readers, how.Readers)
+		for _, k := range how.Heirs {
+			cmp.Or(a.original, a).shareWith(w.Core.Get(k))
+		}
+	}
 }
 
-// originalOf returns another program's followed save with the same bytes, or nil. A copier's need only have its size, until both are hashed.
-func (w *Watch) originalOf(e tree.File, how Sealing) *awaited {
-	saved := e.Saved.Content
+// shareWith gives a file's last save a row, unless it has one of this save's.
+func (a *awaited) shareWith(e tree.File) {
+	if !e.Exists() || slices.ContainsFunc(a.watch.rows[e.Ino()], func(row *awaited) bool { return row == a || row.original == a }) {
+		return
+	}
+	s := a.Suspicion
+	s.Programs = slices.Clone(s.Programs)
+	row := a.watch.await(e, s)
+	row.Growth, row.hasMoved, row.original = int64(e.Saved.GetContent().GetSize())-s.Size, true, a
+	a.copies = append(slices.DeleteFunc(a.copies, (*awaited).isDeleted), row)
+	row.store()
+}
+
+// Follows reports an inode whose last save awaits news.
+func (w *Watch) Follows(inode uint64) bool { return w.rows[inode] != nil }
+
+// NoteReader runs when a program opens an inode only to read it.
+func (w *Watch) NoteReader(inode uint64, id finished.ID) {
+	for _, a := range w.rows[inode] {
+		if !a.WasLate {
+			a.readers[id] = true
+		}
+	}
+}
+
+// originalsOf returns the followed saves of other programs that a save's makers have read, or whose bytes it has.
+func (w *Watch) originalsOf(e tree.File, how Sealing) map[*awaited]bool {
+	originals := map[*awaited]bool{}
+	var equal *awaited
 	for _, rows := range w.rows {
 		for _, a := range rows {
-			if a.Size+a.Growth != int64(saved.GetSize()) || a.Size < held.ByChance || a.isCopy || a.Inode == e.Ino() || a.Programs == nil || a.suspects(how.Opener) {
-				continue
-			}
-			other := w.Core.Peek(a.folder.Key(a.File)).GetSaved().GetContent()
-			if other != nil && (entry.SameContent(saved, other) || (content.Unhashed(saved) || content.Unhashed(other)) && (habits.Copies|habits.PassesBytes).Of(how.Writer)) {
-				return a
+			switch {
+			case a.Programs == nil || a.suspects(how.Opener):
+			case len(a.readers) > 0 && slices.ContainsFunc(how.Makers, func(id finished.ID) bool { return a.readers[id] }):
+				originals[cmp.Or(a.original, a)] = true
+			case equal == nil && a.Inode != e.Ino() && a.hasBytes(e.Saved.Content, how.Writer):
+				equal = cmp.Or(a.original, a)
 			}
 		}
 	}
-	return nil
+	if equal != nil && len(originals) == 0 {
+		originals[equal] = true
+	}
+	return originals
+}
+
+// hasBytes goes by size alone for a copier's save, until both are hashed.
+func (a *awaited) hasBytes(saved *wire.Content, writer string) bool {
+	if size := a.Size + a.Growth; size != int64(saved.GetSize()) || size < held.ByChance {
+		return false
+	}
+	own := a.watch.Core.Peek(a.folder.Key(a.File)).GetSaved().GetContent()
+	return own != nil && (entry.SameContent(saved, own) || (content.Unhashed(saved) || content.Unhashed(own)) && (habits.Copies|habits.PassesBytes).Of(writer))
 }
 
 // AwaitSource follows Sealed for a save that was made from another's draft. The verdict on that deletes the row.
@@ -181,7 +235,7 @@ func (w *Watch) followMove(e tree.File) {
 
 func (w *Watch) recallAwaited(f *tree.Folder) {
 	for _, serial := range tree.LastParts(w.Index, w.Awaited.In(f)) {
-		a := &awaited{watch: w, folder: f, key: w.Awaited.In(f, serial)}
+		a := &awaited{readers: map[finished.ID]bool{}, watch: w, folder: f, key: w.Awaited.In(f, serial)}
 		_ = json.Unmarshal(w.Index.Get(a.key), a) // It passed the index's checksum.
 		if !slices.ContainsFunc(w.rows[a.Inode], func(own *awaited) bool { return bytes.Equal(own.key, a.key) }) {
 			w.serial, w.rows[a.Inode] = max(w.serial, serial), append(w.rows[a.Inode], a)

@@ -21,6 +21,9 @@ func TestALateFailureFollowsItsBytes(t *testing.T) {
 		}
 		a.program().open("appended", os.O_WRONLY|os.O_APPEND).write("end").closeAndExit(0)
 		a.program().open("copy", overwrite).write(halfWords + "replaced").closeAndExit(0)
+		filter := a.program()
+		filter.read("copy")
+		filter.open("derived", overwrite).write("a digest").closeAndExit(0)
 		a.program().open("replaced", overwrite).write("whole").closeAndExit(0)
 		a.wait()
 		interrupt(a)
@@ -32,6 +35,7 @@ func TestALateFailureFollowsItsBytes(t *testing.T) {
 		a.wait()
 		require.NotEmpty(t, s.markOn("appended"))
 		require.NotEmpty(t, s.markOn("copy"))
+		require.NotEmpty(t, s.markOn("derived"))
 		require.Empty(t, s.markOn("replaced"))
 	})
 }

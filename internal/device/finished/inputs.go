@@ -72,5 +72,8 @@ func (h *history) Producers() (ids []ID) {
 	return ids
 }
 
+// Makers lists all that have opened, written or fed it.
+func (u *Use) Makers() []ID { return u.makers }
+
 // ChecksItsInput reports an opener whose own reads are no source of what it writes.
 func (h *history) ChecksItsInput() bool { return h.opener().command.has(habits.KeepsStumps) }

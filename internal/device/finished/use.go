@@ -129,6 +129,7 @@ type Use struct {
 	// saidBefore is one more than what the opener had written when it emptied the file, if it did.
 	saidBefore uint64
 	hadChild   bool
+	makers     ids
 	fedChild   ID // Of the opener, which may be gone by the time that child writes.
 }
 
@@ -383,6 +384,7 @@ func (u *Use) isDirected(id ID) bool {
 func (u *Use) watchWriter(id ID) {
 	watch := u.watch(id)
 	u.keep(id, watch)
+	u.makers.add(id)
 	isFed := u.fedChild != 0 && (id == u.fedChild || watch.Status().Parent == u.fedChild) // It may be a shell.
 	for feeder, watch := range watch.Feeders() {
 		if feeder == Presumed {
@@ -399,7 +401,7 @@ func (u *Use) watchWriter(id ID) {
 			watch.Close()
 			continue
 		}
-		if u.find(feeder) == nil {
+		if u.makers.add(feeder); u.find(feeder) == nil {
 			u.actor(feeder).feeds = true
 		}
 		isFed = isFed || feeder == u.opener().id

@@ -132,7 +132,11 @@ func (j *Judge) noteSources(n Inode, w *Draft) {
 			}
 		}
 	}
-	j.cfg.Aftermath.Sealed(j.entryOf(n), aftermath.Sealing{Opener: finished.ID(w.Opener), Writer: string(w.Writer), Replaces: w.Truncated})
+	how := aftermath.Sealing{Opener: finished.ID(w.Opener), Writer: string(w.Writer), Replaces: w.Truncated, Readers: w.readBy, Heirs: w.madeInto}
+	if u := w.LastUse; u != nil && w.Recovery == entry.Recovery_UNRECOVERABLE && !u.IsLog(string(j.entryOf(n).Place.Name)) {
+		how.Makers = u.Makers()
+	}
+	j.cfg.Aftermath.Sealed(j.entryOf(n), how)
 	delete(j.unjudged, n.Number())
 	for _, input := range w.inputs {
 		j.awaitVerdict(n, input)
@@ -155,6 +159,7 @@ func (j *Judge) awaitVerdict(n Inode, input *Draft) {
 		}
 		row := j.cfg.Aftermath.AwaitSource(j.entryOf(n))
 		inode := n.Number()
+		input.madeInto = append(input.madeInto, j.entryOf(n).Key)
 		j.unjudged[inode] = append(j.unjudged[inode], input)
 		input.heirs[inode] = func(reason string, holds bool) {
 			if j.unjudged[inode] = slices.DeleteFunc(j.unjudged[inode], func(w *Draft) bool { return w == input }); len(j.unjudged[inode]) == 0 {

@@ -106,7 +106,10 @@ type Draft struct {
 	printedAt     uint64                                     // One more than Changes when that took its bytes.
 	inputs        []*Draft                                   // Those of its handles' uses.
 	heirs         map[uint64]func(reason string, holds bool) // These mark the saves that were made from it before it was judged, by inode.
-	isAccepted    bool
+	// Those saves, and its readers, go on to await what it does once it is a save.
+	madeInto   []tree.Key
+	readBy     map[finished.ID]bool
+	isAccepted bool
 	// isRedirection has only been emptied by a shell. It is judged again by the command that writes it.
 	isRedirection bool
 	// isUnheld was made from a held file, and only its being ignored keeps it from being held too.

@@ -75,6 +75,9 @@ func (j *Judge) noteOtherRead(h *Handle) {
 	if id := finished.ID(h.Opener); j.ledger.Intake(id).HasOutput() {
 		j.ledger.EndIntake(id)
 	}
+	if j.cfg.Aftermath.Follows(h.Inode.Number()) && !j.Program(h.Opener).IsVersionControl() {
+		j.cfg.Aftermath.NoteReader(h.Inode.Number(), finished.ID(h.Opener))
+	}
 	sources := j.unjudged[h.Inode.Number()]
 	if w := h.Inode.Draft(); w != nil && w.LastUse != nil {
 		sources = slices.Concat(sources, w.LastUse.inputs)
@@ -83,7 +86,12 @@ func (j *Judge) noteOtherRead(h *Handle) {
 		j.noteIntake(h, source, source.Id)
 	}
 	if n := h.Inode; j.mayProveUnfinished(n) && n.Draft().Opener != h.Opener {
-		j.noteReader(n, j.place(h.Opener))
+		if n.Draft().readBy == nil {
+			n.Draft().readBy = map[finished.ID]bool{}
+		}
+		reader := j.place(h.Opener)
+		n.Draft().readBy[finished.ID(h.Opener)] = !reader.IsVersionControl
+		j.noteReader(n, reader)
 		j.noteIntake(h, n.Draft(), n.Draft().Id)
 	} else if !j.ledger.IsEmpty() && j.savedOf(n).GetMadeFromHeld() {
 		j.noteIgnoredCopyRead(h)
