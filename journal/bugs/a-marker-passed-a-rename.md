@@ -5,6 +5,6 @@
 - **Cause:** each change gave up its turn while it waited.
 - **Fix:** a moved file that is split from its history keeps the move's turn. A move with a later change behind it is queued before its file moves again, if its new name is a plain one. A deletion that awaits a download keeps its turn, unless that needs room or can never end.
 - **Rejected:** sending that deletion at once and fetching from history. A dropped history would then take the only copy. And letting a replaced change keep its first turn: `rm DONE; write data; write DONE` would put the marker first.
-- **What failed:** queueing it before a deletion too. A tester found that `mv f f.1; echo >>log; rm f.1` and a failed save then left colleagues no file, and that a stale save replaced theirs. A name that is deleted within the wait never shows.
+- **What failed:** queueing it before a deletion too. A tester found that `mv f f.1; echo >>log; rm f.1` and a failed save then left colleagues no file, and that a stale save replaced theirs. A name that is deleted within the wait never shows. `TestAMarkerFollowsARenameWhoseNewNameIsDeletedAtOnce` is marked for that.
 - **Cost:** a folder's later saves wait for such a download, as they do for a large upload.
 - **Tests:** `TestAMarkerFollowsARenameWhateverBecomesOfEitherName` and `TestAFileOnDemandIsFetchedBeforeItIsDeletedForAnIgnoredPlace`.

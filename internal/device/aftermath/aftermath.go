@@ -33,6 +33,7 @@ type Core interface {
 	// Hold takes back a file's last save, unless that may have left. stayed says that no earlier run sent it.
 	Hold(k tree.Key, why finished.Verdict, stayed bool) bool
 	Mark(k tree.Key, reason string)
+	Unmark(k tree.Key, reason string)
 }
 
 // Config is what a Watch needs.

@@ -41,6 +41,7 @@ func (w *Watch) checkSave(ctx context.Context, c *check) error {
 		if w.end(c); !isCurrent || !e.Exists() || e.Saved.GetBeginning() || spoils && w.Core.Hold(c.Key, held.Endless, stayed) {
 			return
 		}
+		w.Core.Unmark(c.Key, unchecked)
 		if reason := shape.Misgiving(string(e.Place.Name)); reason != "" {
 			w.Core.Mark(c.Key, reason)
 		} else if spoils {

@@ -38,7 +38,8 @@ func (v forAftermath) Hold(k tree.Key, why finished.Verdict, stayed bool) bool {
 
 func (v forAftermath) SyncBeforeSending() { v.c.vacancies++ }
 
-func (v forAftermath) Mark(k tree.Key, reason string) { v.c.markDoubt(v.file(k), reason) }
+func (v forAftermath) Mark(k tree.Key, reason string)   { v.c.markDoubt(v.file(k), reason) }
+func (v forAftermath) Unmark(k tree.Key, reason string) { v.c.liftDoubt(v.file(k), reason) }
 
 func (v forAftermath) Delay(k tree.Key) (uint64, bool) {
 	f, turn, isUnsent := ownFolder(k.Folder), v.file(k).Turn, v.file(k).Unsent != nil

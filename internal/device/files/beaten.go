@@ -195,7 +195,7 @@ func (c *Core) copyFor(e *file, first *wire.Op, lost bool) *file {
 
 // giveUpSaves shows a file's queued saves as another file, which becomes their conflict copy.
 func (c *Core) giveUpSaves(e *file, v race.Verdict) {
-	if !c.couldTakeContent(e) || e.Kind != wire.Kind_FILE || e.Saved.Partial || c.intent.IsFinishing(e.shared()) || v.First == 0 && !v.Moved && !c.couldShowWinner(e) {
+	if !c.couldTakeContent(e) || e.Kind != wire.Kind_FILE || e.Saved.Coming || c.intent.IsFinishing(e.shared()) || v.First == 0 && !v.Moved && !c.couldShowWinner(e) {
 		return
 	}
 	before, saves := slices.Clone(c.queued[e.key][:v.First]), slices.Clone(c.queued[e.key][v.First:])

@@ -20,6 +20,12 @@ func (c *Core) markDoubt(e *file, reason string) {
 	}
 }
 
+func (c *Core) liftDoubt(e *file, reason string) {
+	if rest := doubt.Without(e.Doubt(), reason); rest.Reason != e.Doubt().GetReason() {
+		c.sendDoubt(e, doubt.IfUnread(rest, e.Remote.GetDoubt().GetUnread() && e.Remote.Doubt.Author == c.cfg.Device))
+	}
+}
+
 // sendDoubt has a mark leave with the save, or else as a change of attributes.
 func (c *Core) sendDoubt(e *file, mark *wire.Doubt) {
 	if e.Saved != nil && !e.isDir() {
@@ -45,8 +51,8 @@ func (c *Core) doubter(n *node) func(reason string, holds bool) {
 					continue
 				} else if holds {
 					c.markDoubt(e, reason)
-				} else if rest := doubt.Without(e.Doubt(), reason); rest.Reason != e.Doubt().GetReason() {
-					c.sendDoubt(e, doubt.IfUnread(rest, e.Remote.GetDoubt().GetUnread() && e.Remote.Doubt.Author == c.cfg.Device))
+				} else {
+					c.liftDoubt(e, reason)
 				}
 			} else if save := c.workOn(e.key).SavedOver(saved, now, content.Unhashed(saved)); holds && save != nil && e.Unsent == nil && !slices.ContainsFunc(c.queued[e.key], (*op).savesContent) {
 				c.owedMarks().Add(e.folder.Id, c.newID(), save, doubt.With(nil, reason))

@@ -12,9 +12,9 @@ import (
 // strandsSave reports a held file whose last save others still need under its old name, if a new one takes that for a mere beginning.
 func (e *file) strandsSave() bool { return e.Agreed != nil && e.Draft.GetHeld() != "" }
 
-// keepStranded runs before another file is moved to the name that was to keep such a save, as in a swap.
-func (c *Core) keepStranded(e *file) {
-	if e.StillNeeded && e.Saved != nil {
+// keepStranded runs before another file is moved to the name that was to keep such a save, as in a swap. A new one that is held leaves it there.
+func (c *Core) keepStranded(e, next *file) {
+	if e.StillNeeded && e.Saved != nil && (next.Agreed != nil || next.Draft.GetHeld() == "") {
 		e.Place = c.freePlace(e.folder, e.Agreed.Place)
 		c.invalidate(e, e.Place)
 		markAsCopy(c.split(e)).ConflictOf = e.id

@@ -26,7 +26,7 @@ func (c *Core) keepMisgivings(n *node, reasons []string) {
 // noteLateJournal takes any file, which may be the journal of a database that has left without it.
 func (c *Core) noteLateJournal(journal *file) {
 	owner := c.ownerAt(journal.folder, journal.Place)
-	if owner != nil && owner.Agreed != nil && owner.Unsent == nil && owner.Draft == nil && journal.Unsent != nil &&
+	if owner != nil && owner.Agreed != nil && owner.Unsent == nil && owner.Draft == nil && journal.Unsent != nil && c.copies.MayBeOne(owner.inode()) &&
 		ask(c, owner.folder, owner.Place, database.Directory.Journal) == database.Copied {
 		c.markDoubt(owner, held.LeftItsJournal)
 	}

@@ -79,7 +79,7 @@ func (c *Core) continueInCopy(e *file, lost *op) {
 // couldShowWinner reports whether only its queued ops keep a file from other content. Two names may not stand for one file.
 func (c *Core) couldShowWinner(e *file) bool {
 	return e.Kind == wire.Kind_FILE && !c.isOffline(e.folder) && !e.folder.Rebuilding && !c.intent.IsFinishing(e.shared()) &&
-		e.Saved != nil && !e.Saved.Partial && e.exists() && e.Remote.GetPlace().EqualVT(e.Place) &&
+		e.Saved != nil && !e.Saved.Coming && e.exists() && e.Remote.GetPlace().EqualVT(e.Place) &&
 		plan.Incoming(e.Entry, plan.Facts{InUse: c.inUse(e)}) == plan.Replace
 }
 

@@ -44,3 +44,28 @@ func TestAPinStaysWithItsNameWhenSyncTakesItsFile(t *testing.T) {
 		})
 	}
 }
+
+func TestAPinStaysWithItsPathWhenAColleagueReplacesADirectory(t *testing.T) {
+	for steps, isPinned := range map[string]bool{
+		"md next;u next/f;s;mv d/e old;mv next d/e;s;rm old": true,
+		"rm d;s;md d;md d/e;u d/e/f":                         true,
+		"mv d old;s;md d;md d/e;u d/e/f;s;rm old":            true,
+		"md next;md next/e;u next/e/f;s;rm d;s;mv next d":    true,
+		"mv d/e renamed;s;md d/e;u d/e/f":                    false,
+	} {
+		inBubble(t, func(t *testing.T, s *servers) {
+			ana, ben := s.join("ana"), s.join("ben")
+			ana.play("md d;md d/e;w d/e/f")
+			settle(ana, ben)
+			ben.keepOnDemand("")
+			require.NoError(t, ben.Pin(t.Context(), "shared/d/e", nil))
+			ana.play(steps)
+			ana.write("d/e/f", noise(1, 2*megabyte))
+			settle(ana, ben)
+			ben.play("s")
+			ben.disconnect()
+			_, err := ben.tryRead("d/e/f")
+			require.Equal(t, isPinned, err == nil, steps)
+		})
+	}
+}

@@ -155,7 +155,7 @@ func (c *Core) move(p Process, e *file, place *wire.Place) {
 	judged := m.Place(e.view(), heir.view())
 	if heir != nil {
 		defer c.passOn(e.key)
-		c.keepStranded(heir)
+		c.keepStranded(heir, e)
 		if heir.Saved != nil && e.strandsSave() {
 			defer c.undoDeletion(e.key)
 		}

@@ -22,3 +22,20 @@ func TestAStumpNeverShowsUnmarkedWhileItsCheckRuns(t *testing.T) {
 		}
 	})
 }
+
+func TestASlowCheckLeavesAMarkOnlyIfItFails(t *testing.T) {
+	for had, isMarked := range map[string]bool{"plain text": false, oldPicture: true} {
+		inBubble(t, func(t *testing.T, s *servers) {
+			a := s.join("a")
+			a.write("f", had)
+			a.keepOnDemand("f")
+			a.beforeFetch = func(wire.Hash) { time.Sleep(time.Minute) }
+			a.write("f", "")
+			time.Sleep(30 * time.Second)
+			require.Contains(t, s.markOn("f"), "in time")
+			time.Sleep(2 * time.Minute)
+			require.NotContains(t, s.markOn("f"), "in time")
+			require.Equal(t, isMarked, s.markOn("f") != "")
+		})
+	}
+}

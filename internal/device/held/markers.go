@@ -35,9 +35,12 @@ func (s Shape) MayBeMarker(name string) bool {
 	return (s.size <= maxMarker || s.isList) && s.End == format.Unknown && !strings.HasSuffix(name, ".log")
 }
 
-// MayBeRenamedMarker is MayBeMarker for a file that has only been given a name.
-func MayBeRenamedMarker(name string, size uint64) bool {
-	return Shape{size: int64(size)}.MayBeMarker(name)
+// MayBeRenamedMarker is MayBeMarker for a file that has only been given a name. r is nil for a link, or if it cannot be opened.
+func MayBeRenamedMarker(name string, r io.ReaderAt, size int64) bool {
+	if r == nil || size > maxMarker {
+		return Shape{size: size}.MayBeMarker(name)
+	}
+	return ShapeOf(r, size).MayBeMarker(name)
 }
 
 func isList(r io.ReaderAt, size int64) bool {

@@ -51,15 +51,16 @@ type Handle struct {
 	Flushed bool // A descriptor of it was closed, so its release may be on its way.
 	Use     *Use // Nil if it cannot write.
 
-	closed      bool      // A descriptor of it was closed since it wrote.
-	failed      string    // Why a write through it never reached a draft.
-	written     held.Span // In the current draft.
-	harm        seen.Harm // The most that it has done to the last save, in the current draft.
-	overwriting seen.Overwriting
-	misreading  seen.Misreading
-	isWatched   bool              // Each of its reads is heard of.
-	readTo      int64             // The furthest end of those that showed the last save.
-	readers     map[Process]int64 // The furthest end of each one's, but for the opener.
+	closed        bool      // A descriptor of it was closed since it wrote.
+	failed        string    // Why a write through it never reached a draft.
+	written       held.Span // In the current draft.
+	harm          seen.Harm // The most that it has done to the last save, in the current draft.
+	overwriting   seen.Overwriting
+	misreading    seen.Misreading
+	isWatched     bool              // Each of its reads is heard of.
+	awaitsCommand bool              // As in seen.Program.
+	readTo        int64             // The furthest end of those that showed the last save.
+	readers       map[Process]int64 // The furthest end of each one's, but for the opener.
 }
 
 // Access is one of os.O_RDONLY, O_WRONLY and O_RDWR.

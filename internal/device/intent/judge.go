@@ -98,6 +98,7 @@ type Judge struct {
 	taint
 	office
 	jobs
+	outdated *simplelru.LRU[outdated, string] // With that name.
 	misled   finished.Errors
 	consumed consumed.Inputs
 }
@@ -105,7 +106,7 @@ type Judge struct {
 // New returns a Judge, of which nothing may be asked about programs before Load.
 func New(cfg Config) *Judge {
 	j := &Judge{cfg: cfg, core: cfg.Core, rules: cfg.Rules, privacy: newPrivacy(), office: newOffice(), jobs: newJobs(), misled: finished.Errors{}}
-	j.taint = j.newTaint()
+	j.taint, j.outdated = j.newTaint(), newLRU[outdated, string](maxOutdated)
 	j.consumed = consumed.Inputs{Host: cfg.Core, Index: cfg.Index, Table: cfg.Tables.Consumed, Remote: cfg.Remote}
 	return j
 }

@@ -48,7 +48,8 @@ func (j *Judge) OpenToRead(h *Handle) (isWatched bool) {
 		default:
 			j.noteRead(program, n, e.Place, t)
 			w.noteReader(program, t)
-			h.isWatched = h.isWatched || h.Writable() && size > 0 && j.seen.IsAnyoneStale(t)
+			h.awaitsCommand = program.AwaitsCommand()
+			h.isWatched = h.isWatched || h.awaitsCommand || h.Writable() && size > 0 && j.seen.IsAnyoneStale(t)
 		}
 	}
 	h.isWatched = h.isWatched || isWatched
@@ -116,6 +117,10 @@ func (j *Judge) Read(h *Handle, offset, end int64, intoCache bool) {
 	n, version := h.Inode, entry.VersionOf(j.savedOf(h.Inode))
 	if end > offset && !n.Draft().hidesLastSave() {
 		h.readTo = max(h.readTo, end)
+	}
+	if e := j.entryOf(n); h.awaitsCommand && e.Entry != nil {
+		h.awaitsCommand = false
+		j.Program(h.Opener).NoteCommand(j.TargetOf(e))
 	}
 	if r := j.rereadings[h]; r != nil && !n.Draft().hidesLastSave() {
 		r.Reach(version, end, intoCache)

@@ -1,6 +1,7 @@
 package intent
 
 import (
+	"io"
 	"slices"
 
 	"vouch/internal/device/aftermath"
@@ -118,7 +119,17 @@ func (j *Judge) HeldLate(n Inode) {
 // noteNamed runs once a program, if any, has made a link or moved a file. Either may be a marker.
 func (j *Judge) noteNamed(program *seen.Program, e tree.File) {
 	n := j.core.InodeOf(e.Key)
-	if len(j.ledger.Holds()) > 0 && program != nil && n != nil && !e.IsDir() && e.Draft == nil && held.MayBeRenamedMarker(string(e.Place.Name), e.Saved.GetContent().GetSize()) {
+	if len(j.ledger.Holds()) == 0 || program == nil || n == nil || e.IsDir() || e.Draft != nil {
+		return
+	}
+	var source io.ReaderAt
+	if e.Kind == wire.Kind_FILE && e.Saved != nil {
+		if version, err := j.core.Open(e.Key); err == nil {
+			defer version.Close()
+			source = version.ReaderAt(j.core.LocalContext())
+		}
+	}
+	if held.MayBeRenamedMarker(string(e.Place.Name), source, int64(e.Saved.GetContent().GetSize())) {
 		j.noteMarker(aftermath.Save{Key: e.Key, Inode: n.Number(), Writer: program, Mark: j.core.Marker(n)})
 	}
 }

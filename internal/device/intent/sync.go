@@ -43,7 +43,10 @@ func sumOfRemote(e tree.File, content seen.Sum) seen.Sum {
 }
 
 // SyncTakes runs before sync takes what an entry holds from its place, and SyncPut once it has put that or something else there.
-func (j *Judge) SyncTakes(e tree.File) { j.noteLink(e, e.Place, j.seen.LinkLeft) }
+func (j *Judge) SyncTakes(e tree.File) {
+	j.noteOutdated(e)
+	j.noteLink(e, e.Place, j.seen.LinkLeft)
+}
 
 // SyncPut follows SyncTakes.
 func (j *Judge) SyncPut(e tree.File) { j.noteLink(e, e.Place, j.seen.LinkCame) }

@@ -19,6 +19,8 @@ type Program struct {
 	parent  *Program
 	kin     []*Program // Those that may have started it, if its parent has only adopted it.
 	heardBy []listener // Nil until it reads.
+	// mayOnlySummarise are those of them that have none of the text which it has just opened, unless its command gives them that.
+	mayOnlySummarise []listener
 
 	lastRead  *Rereading // See Program.BeginChange.
 	isSketch  bool       // It was described for a lookup.
@@ -123,11 +125,12 @@ func (p *Program) Read(t Target) {
 	}
 	p.put(t, recordOf(t, ByReading))
 	p.noteViewing(t)
+	p.mayOnlySummarise = nil
 	for _, l := range p.listeners() {
 		switch old, knows := l.own(t); {
-		case p.info.Summarises && old.Source == ByReading:
+		case p.info.Summarises && old.Source == ByReading && !old.IsSummary:
 		case l.substitutes && (knows || len(l.byPath) < MaxRecords/2): // It may hand that to its next command.
-			l.put(t, recordOf(t, ByReading))
+			l.takeIn(p, t, old.IsSummary || old.Source == BySaving)
 		case !knows && len(l.byPath) < MaxRecords/2:
 			if l.put(t, recordOf(t, ByChild)); l.isGuess {
 				l.Glance(t)
@@ -172,6 +175,9 @@ func (p *Program) Glance(t Target) {
 	p.put(t, r)
 }
 
+// Outdate records that p has read a later revision than the target holds, which is as good as having read that.
+func (p *Program) Outdate(t Target) { p.put(t, recordOf(t, ByReading)) }
+
 // Unread takes back a reading that turned out to be something else.
 func (p *Program) Unread(t Target, known Record) { p.put(t, known) }
 
@@ -184,10 +190,10 @@ func (p *Program) Save(replaced, saved Target) {
 	p.input = saver{}
 	informant, old := p.informant(replaced)
 	r, isOwn := recordOf(saved, old.Source), replaced.Content == 0 || p.Stale(replaced, Replace)
-	if informant != nil {
+	if r.IsSummary = old.IsSummary; informant != nil {
 		informant.put(saved, r)
 	}
-	switch r.Source = BySaving; {
+	switch r.Source, r.IsSummary = BySaving, false; {
 	case informant == p || p.isShell():
 	case informant == nil || isOwn:
 		p.put(saved, r)

@@ -50,6 +50,11 @@ func (s *Keeper) choose(path string, keep entry.Keep, overrides func(entry.Keep)
 		if top = e.Key; overrides(s.chosenFor(e)) {
 			s.core.SetKeep(e.Key, keep)
 		}
+		if keep == entry.Keep_PINNED {
+			s.notePinned(e)
+		} else if overrides(entry.Keep_PINNED) {
+			s.endWaitingPins(e)
+		}
 	})
 	if err != nil {
 		return err

@@ -10,7 +10,6 @@ import (
 	"vouch/internal/device/entry"
 	"vouch/internal/device/tree"
 	"vouch/internal/disk"
-	"vouch/internal/wire"
 )
 
 // pinsDir has an empty file for each choice of pin or unpin, so that these outlast the index.
@@ -77,23 +76,4 @@ func (s *Keeper) RecallPins(rebuilt *tree.Folder) error {
 		}
 	})
 	return err
-}
-
-// PassPin runs before an entry takes a revision. Only this device's person ends a pin: one that sync would
-// take away stays with the name, for whatever has that next.
-func (s *Keeper) PassPin(e tree.File, r *wire.Revision) {
-	row := func(place *wire.Place) []byte {
-		return append(s.tables.Evicted.In(e.Folder, place.Directory), place.Name...)
-	}
-	switch {
-	case r.Deleted && e.Keep == entry.Keep_PINNED && e.Place != nil:
-		s.index.Put(row(e.Place), tree.Present)
-	case r.Deleted || e.Place.EqualVT(r.Place):
-	case s.index.Get(row(r.Place)) != nil || s.core.At(e.Folder, r.Place).GetKeep() == entry.Keep_PINNED:
-		tree.SetRow(s.index, row(r.Place), nil)
-		e.Keep = entry.Keep_PINNED
-		s.rekeep()
-		chosen := fmt.Sprintf(pinName, e.Folder.Id, e.ID, e.Keep)
-		s.core.Spawn(func() { _ = s.recordPins(chosen, nil) }) // Only a lost index would miss it.
-	}
 }

@@ -1,0 +1,38 @@
+package files_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"vouch/internal/wire"
+)
+
+func TestTakingTurnsReplacesAColleaguesBackupButNotTheirEditOfIt(t *testing.T) {
+	for _, steps := range []string{"mv scene scene1", "rm scene1;mv scene scene1"} {
+		inBubble(t, func(t *testing.T, s *servers) {
+			a, b := s.join("a"), s.join("b")
+			editors := []*member{a.as(newEditor()), b.as(newEditor())}
+			save := func(turn int) {
+				editor := editors[turn%2]
+				editor.read("scene")
+				editor.write("scene@", fmt.Sprint("turn ", turn))
+				editor.play(steps + ";mv scene@ scene;s")
+				settle(a, b, a)
+			}
+			a.write("scene", "first")
+			settle(a, b)
+			for turn := range 4 {
+				save(turn)
+			}
+			require.Equal(t, tree{"scene": "turn 3", "scene1": "turn 2"}, requireSame(a, b))
+			require.False(t, slices.ContainsFunc(s.revisions(), func(r *wire.Revision) bool { return r.Doubt.GetUnread() }), steps)
+			b.play("r scene1;u scene1")
+			settle(b, a)
+			save(4)
+			require.Contains(t, contents(requireSame(a, b)), unread, steps)
+		})
+	}
+}
