@@ -124,7 +124,7 @@ const Telling = 16
 
 var (
 	firstPiece = regexp.MustCompile(`([^a-z]a*|^xa*|part)aa$|([^0-9]0*00|\.001)(\.tmp)?$`)
-	fullHour   = regexp.MustCompile(`(\d:|\d\d[-_.T ]\d\d[-_.h]|\d{6}[-_.T])0+(\.tmp)?$`)
+	fullHour   = regexp.MustCompile(`(\d:|\d\d[-_.T ]\d\d[-_.h]|\d{6}[-_.T])0+(\.tmp)?$|\D([01]\d|2[0-3])[-_.h]00(\.tmp)?$`)
 )
 
 // NamesPiece reports a name that split or an archiver gives to the first piece of a file, which is cut on purpose.

@@ -60,7 +60,7 @@ func TestAResampledStreamHasNoLengthToMiss(t *testing.T) {
 }
 
 func TestAFullHourNamesNoPiece(t *testing.T) {
-	for _, name := range strings.Fields("db.gz.2027-01-09T03:00 site.tgz-2027-01-09_03-00 dump.20270109_0000") {
+	for _, name := range strings.Fields("db.gz.2027-01-09T03:00 site.tgz-2027-01-09_03-00 dump.20270109_0000 site.tgz-03-00 db.gz.Mon-03h00 db.gz.9Jan-23.00") {
 		require.False(t, NamesPiece(name), name)
 	}
 	require.True(t, NamesPiece("film.mp4.00"))
