@@ -161,7 +161,7 @@ func (c *Core) noteOpen(number Handle, h *handle) Handle {
 	if n := h.node; n.isFallback() && n.orphan.place == nil {
 		c.intent.OpenEarlier(h.Opener, c.entryShowing(n).view(), n.orphan.saved)
 	}
-	if c.locks.Opened(h.Opener, c.entryOf(h.node).view()); c.intent.OpenToRead(&h.Handle) {
+	if c.locks.Shown(c.intent.Program(h.Opener), c.entryOf(h.node).view()); c.intent.OpenToRead(&h.Handle) {
 		delete(c.handles, number)
 		number |= vfs.Watched
 		c.handles[number] = h

@@ -19,6 +19,15 @@ func (c *Core) newLocks() *locks.Guard {
 	return locks.NewGuard(forLocks{view{c}}, c.index, locks.Tables{Locks: tree.Table(lockTable), Patterns: tree.Table(patternsTable)}, c.cfg.Device)
 }
 
+// NoteShownLock is as in package vfs.
+func (c *Core) NoteShownLock(p Process, number Node) {
+	c.mu.Lock()
+	defer c.unlock()
+	if n := c.byNumber[number]; n != nil {
+		c.locks.Shown(c.intent.Program(p), c.entryOf(n).view())
+	}
+}
+
 func (v forLocks) ShowLock(k tree.Key) {
 	if n := v.c.byEntry[ownKey(k)]; n != nil {
 		v.c.cfg.Kernel.InvalidateAttributes(n.id)

@@ -303,7 +303,7 @@ func (c *Core) attrOf(n *node) Attr {
 	} else if attr.Mode&0o200 == 0 {
 		attr.Mode |= c.journals.CompanionMode(c.entryOf(n).view())
 	}
-	if c.lockAgainst(n) != nil {
+	if attr.ShowsLock = c.lockAgainst(n) != nil; attr.ShowsLock {
 		attr.Mode &^= 0o222 // So that an editor opens it read-only, before any work is done.
 	}
 	return attr

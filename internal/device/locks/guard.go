@@ -45,7 +45,7 @@ type Guard struct {
 	tables  Tables
 	device  string
 	folders map[*tree.Folder]*guarded
-	masked  *simplelru.LRU[tree.Key, []seen.Process] // Who opened each file while its mode showed a lock.
+	masked  *simplelru.LRU[tree.Key, []seen.Runner] // Who saw each file while its mode showed a lock.
 }
 
 type guarded struct {
@@ -56,7 +56,7 @@ type guarded struct {
 
 // NewGuard returns the Guard of the named device.
 func NewGuard(core Core, x *index.Index, tables Tables, device string) *Guard {
-	masked, _ := simplelru.NewLRU[tree.Key, []seen.Process](maxMasked, nil) // It only fails for a bad size.
+	masked, _ := simplelru.NewLRU[tree.Key, []seen.Runner](maxMasked, nil) // It only fails for a bad size.
 	return &Guard{core: core, masked: masked, index: x, tables: tables, device: device, folders: map[*tree.Folder]*guarded{}}
 }
 

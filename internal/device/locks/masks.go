@@ -11,25 +11,28 @@ import (
 // Another device's lock hides a file's write permission. Programs copy that mode to their saves, and it must not become the file's own.
 
 const (
-	writeBits  = 0o222
-	maxMasked  = 16384
-	maxOpeners = 16
+	writeBits = 0o222
+	maxMasked = 16384
+	maxSeers  = 64
 )
 
-// Opened hears of each open that could read. e may be no entry.
-func (g *Guard) Opened(p seen.Process, e tree.File) {
+// Shown hears of each open that could read, and of each look at a masked mode. e may be no entry.
+func (g *Guard) Shown(program *seen.Program, e tree.File) {
 	if e.Entry == nil || g.Table(e.Folder).Len() == 0 || g.Against(e) == nil {
 		return
 	}
-	if openers, _ := g.masked.Peek(e.Key); !slices.Contains(openers, p) {
-		g.masked.Add(e.Key, append(openers[max(0, len(openers)+1-maxOpeners):], p))
+	seers, _ := g.masked.Peek(e.Key)
+	for _, seer := range program.WithShells() {
+		seers = append(slices.DeleteFunc(seers, func(old seen.Runner) bool { return old == seer }), seer)
 	}
+	g.masked.Add(e.Key, seers[max(0, len(seers)-maxSeers):])
 }
 
-// ModeBy returns the mode that a process means for a file. One that opened it while it was masked only gives back what it saw.
-func (g *Guard) ModeBy(p seen.Process, e tree.File, mode uint32) uint32 {
-	openers, _ := g.masked.Peek(e.Key)
-	if own := e.GetSaved().GetAttributes().GetMode(); mode == own&^writeBits && slices.Contains(openers, p) {
+// ModeBy returns the mode that a program means for a file. One whose job saw that masked only gives back what it saw.
+func (g *Guard) ModeBy(program func() *seen.Program, e tree.File, mode uint32) uint32 {
+	seers, isMasked := g.masked.Peek(e.Key)
+	saw := func(r seen.Runner) bool { return slices.Contains(seers, r) }
+	if own := e.GetSaved().GetAttributes().GetMode(); isMasked && mode == own&^writeBits && slices.ContainsFunc(program().Work(nil).Line, saw) {
 		return own
 	}
 	return mode
@@ -37,9 +40,9 @@ func (g *Guard) ModeBy(p seen.Process, e tree.File, mode uint32) uint32 {
 
 // Unmask is ModeBy for the attributes of a save by a program, which may be nil.
 func (g *Guard) Unmask(program *seen.Program, e tree.File, next *wire.Attributes) *wire.Attributes {
-	if next != nil && g.masked.Contains(e.Key) {
+	if program != nil && next != nil && g.masked.Contains(e.Key) {
 		next = next.CloneVT()
-		next.Mode = g.ModeBy(program.Lineage().First(), e, next.Mode)
+		next.Mode = g.ModeBy(func() *seen.Program { return program }, e, next.Mode)
 		g.core.ShowLock(e.Key)
 	}
 	return next

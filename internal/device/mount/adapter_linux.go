@@ -99,7 +99,7 @@ func (a *adapter) entry(out *fuse.EntryOut, directory uint64, name string, attr 
 		if out.SetAttrTimeout(cacheFor); attr.Links > 1 || attr.PerProgram || isAlias(directory) {
 			out.SetEntryTimeout(0) // Only a lookup asks whether the name matters.
 		}
-		if attr.Unsynced || isAlias(out.NodeId) {
+		if attr.Unsynced || attr.ShowsLock || isAlias(out.NodeId) {
 			out.SetAttrTimeout(0)
 		}
 	}
@@ -115,7 +115,9 @@ func (a *adapter) attributes(out *fuse.AttrOut, attr vfs.Attr, err error) fuse.S
 	if err == nil {
 		a.known.Shown(attr)
 		out.Attr = a.attr(attr)
-		out.SetTimeout(cacheFor)
+		if out.SetTimeout(cacheFor); attr.ShowsLock {
+			out.SetTimeout(0)
+		}
 	}
 	return status(err)
 }
@@ -147,15 +149,20 @@ func (a *adapter) GetAttr(_ <-chan struct{}, in *fuse.GetAttrIn, out *fuse.AttrO
 		defer out.SetTimeout(0)
 	}
 	attr, err := a.core.GetAttr(nodeOf(in.NodeId))
+	if attr.ShowsLock {
+		a.core.NoteShownLock(a.processes.Owner(in.Pid), attr.Node)
+	}
 	return a.attributes(out, attr, err)
 }
 
 // SetAttr accepts and drops owners and access times, so that tar and cp -a succeed.
 func (a *adapter) SetAttr(_ <-chan struct{}, in *fuse.SetAttrIn, out *fuse.AttrOut) fuse.Status {
 	var change vfs.Change
-	var writer vfs.Process // Finding it takes a system call, and only a change of size needs it.
+	var writer vfs.Process // Finding it takes a system call, and only a change of size or to a read-only mode needs it.
 	if mode, ok := in.GetMode(); ok {
-		change.Mode = new(permissions(mode))
+		if change.Mode = new(permissions(mode)); mode&0o222 == 0 {
+			writer = a.processes.Owner(in.Pid)
+		}
 	}
 	if mtime, ok := in.GetMTime(); ok {
 		change.Mtime = &mtime

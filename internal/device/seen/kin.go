@@ -54,3 +54,14 @@ func (w Work) GoesOnFrom(earlier Work) bool {
 	}
 	return false
 }
+
+// WithShells lists p, and the shells of its job that may take in its output.
+func (p *Program) WithShells() (all []Runner) {
+	for i, q := range p.job() {
+		if i > 0 && !q.info.IsShell && !q.info.IsWrapper {
+			break
+		}
+		all = append(all, Runner{q.process, q.info.Stamp})
+	}
+	return all
+}

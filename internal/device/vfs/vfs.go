@@ -43,6 +43,8 @@ type Names interface {
 // Nodes are the calls on inodes.
 type Nodes interface {
 	GetAttr(node Node) (Attr, error)
+	// NoteShownLock follows a GetAttr whose answer has ShowsLock, and says whose it was.
+	NoteShownLock(p Process, node Node)
 	SetAttr(ctx context.Context, p Process, node Node, change Change) (Attr, error)
 	Readlink(node Node) (string, error)
 	Seek(node Node, offset int64, hole bool) (int64, error)
