@@ -74,7 +74,7 @@ func (c *Core) changeAttributes(number Node, setsTime bool, change func(*wire.At
 	switch {
 	case err != nil:
 		return err
-	case n.orphan != nil && len(n.handles) == 0 && !n.lingers():
+	case n.orphan != nil && (n.orphan.isPatched || len(n.handles) == 0 && !n.lingers()):
 		return syscall.ESTALE
 	case n.work == nil && n.isReadOnly():
 		return syscall.EROFS

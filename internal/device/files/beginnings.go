@@ -11,15 +11,9 @@ import (
 // A script may build a file in several steps and then rename it. If the last step is unfinished,
 // what the earlier ones saved is only its beginning, which the new name has never shown.
 
-// isBeginning reports whether an entry's last save is none for the next name that its inode gets.
-// A writer that was killed may still have a temporary file open as its script renames that.
-func isBeginning(e *file) bool {
-	return e.Draft != nil && (e.Draft.Held != "" || e.Draft.OfNewFile || e.Agreed == nil || settle.IsTemporary(string(e.Agreed.Place.Name)))
-}
-
 // noteBeginning runs before an entry's inode is moved to another name.
 func noteBeginning(e *file) {
-	if isBeginning(e) {
+	if settle.IsBeginning(e.Entry) {
 		e.MakeBeginning()
 	}
 }

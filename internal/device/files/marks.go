@@ -14,7 +14,7 @@ func (c *Core) noteMark(h *handle) {
 		w.Unmarked = false
 		c.saveWork(n)
 	}
-	c.keepMisgivings(n, w.Marks.With(c.intent.Misgiving(&h.Handle)))
+	c.keepMisgivings(n, w.Reasons(c.intent.Misgiving(&h.Handle)))
 	if reason := c.intent.IfCutOff(&h.Handle); reason != "" {
 		w.Misgivings = append(w.Misgivings, reason)
 		c.saveWork(n)

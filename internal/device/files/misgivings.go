@@ -3,7 +3,6 @@ package files
 import (
 	"context"
 
-	"vouch/internal/device/database"
 	"vouch/internal/device/finished"
 	"vouch/internal/device/habits"
 	"vouch/internal/device/held"
@@ -25,9 +24,7 @@ func (c *Core) keepMisgivings(n *node, reasons []string) {
 
 // noteLateJournal takes any file, which may be the journal of a database that has left without it.
 func (c *Core) noteLateJournal(journal *file) {
-	owner := c.ownerAt(journal.folder, journal.Place)
-	if owner != nil && owner.Agreed != nil && owner.Unsent == nil && owner.Draft == nil && journal.Unsent != nil && c.copies.MayBeOne(owner.inode()) &&
-		ask(c, owner.folder, owner.Place, database.Directory.Journal) == database.Copied {
+	if owner := c.own(c.journals.LeftWithout(journal.view())); owner != nil && c.copies.MayBeOne(owner.inode()) {
 		c.markDoubt(owner, held.LeftItsJournal)
 	}
 }

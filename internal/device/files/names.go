@@ -6,6 +6,7 @@ import (
 
 	"vouch/internal/device/entry"
 	"vouch/internal/device/intent"
+	"vouch/internal/device/settle"
 	"vouch/internal/doubt"
 	"vouch/internal/wire"
 )
@@ -132,7 +133,7 @@ func (c *Core) link(n *node, source, e *file, judged intent.Placing) {
 	if source.Saved != nil {
 		e.Earlier = append(e.Earlier, e.keepForFallback()...)
 		saved := source.Saved.CloneVT()
-		saved.Beginning, saved.Doubt = isBeginning(source), doubt.IfUnread(doubt.OfContent(source.Doubt()), judged.Unread)
+		saved.Beginning, saved.Doubt = settle.IsBeginning(source.Entry), doubt.IfUnread(doubt.OfContent(source.Doubt()), judged.Unread)
 		c.noteSaveBy(judged.Program, e, saved, c.newOpID(), judged.StaleParent, nil)
 		if e.Unsent != nil {
 			e.Unsent.Overwritten = e.Draft != nil

@@ -56,6 +56,7 @@ type orphan struct {
 	entry  uint64 // The one that has the name.
 
 	isFallback bool
+	isPatched  bool // Its save has gone to another inode, which a change by its name must reach.
 }
 
 type nodes struct {

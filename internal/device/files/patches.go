@@ -71,5 +71,5 @@ func (c *Core) finishPatch(n *node, shown *content.Version) {
 	stored := c.rounds.Track(shown)
 	c.invalidate(e, e.Place)
 	c.retireNode(e)
-	n.orphan.saved, stored.Attributes = stored, w.Attributes
+	n.orphan.saved, n.orphan.isPatched, stored.Attributes = stored, true, w.Attributes
 }

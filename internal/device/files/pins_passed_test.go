@@ -47,11 +47,12 @@ func TestAPinStaysWithItsNameWhenSyncTakesItsFile(t *testing.T) {
 
 func TestAPinStaysWithItsPathWhenAColleagueReplacesADirectory(t *testing.T) {
 	for steps, isPinned := range map[string]bool{
-		"md next;u next/f;s;mv d/e old;mv next d/e;s;rm old": true,
-		"rm d;s;md d;md d/e;u d/e/f":                         true,
-		"mv d old;s;md d;md d/e;u d/e/f;s;rm old":            true,
-		"md next;md next/e;u next/e/f;s;rm d;s;mv next d":    true,
-		"mv d/e renamed;s;md d/e;u d/e/f":                    false,
+		"md next;u next/f;s;mv d/e old;mv next d/e;s;rm old":                          true,
+		"rm d;s;md d;md d/e;u d/e/f":                                                  true,
+		"mv d old;s;md d;md d/e;u d/e/f;s;rm old":                                     true,
+		"md next;md next/e;u next/e/f;s;rm d;s;mv next d":                             true,
+		"md n;s;mv d/e old;mv n d/e;s;rm old;s;md n;s;mv d/e old;s;mv n d/e;s;rm old": true,
+		"mv d/e renamed;s;md d/e;u d/e/f":                                             false,
 	} {
 		inBubble(t, func(t *testing.T, s *servers) {
 			ana, ben := s.join("ana"), s.join("ben")
@@ -68,4 +69,19 @@ func TestAPinStaysWithItsPathWhenAColleagueReplacesADirectory(t *testing.T) {
 			require.Equal(t, isPinned, err == nil, steps)
 		})
 	}
+}
+
+func TestAPinThatWaitsFollowsItsDirectory(t *testing.T) {
+	inBubble(t, func(t *testing.T, s *servers) {
+		ana, ben := s.join("ana"), s.join("ben")
+		ana.play("md d;w d/f")
+		settle(ana, ben)
+		ben.keepOnDemand("")
+		require.NoError(t, ben.Pin(t.Context(), "shared/d/f", nil))
+		ana.play("rm d/f;s;mv d e;s")
+		ana.write("e/f", noise(1, 2*megabyte))
+		settle(ana, ben)
+		ben.disconnect()
+		require.Len(t, ben.read("e/f"), 2*megabyte)
+	})
 }

@@ -43,7 +43,7 @@ func (c *Core) concludeAlone(n *node, accepted bool) error {
 	c.partFromUnread(n)
 	w.Ending = true
 	c.renewOp(w)
-	c.keepMisgivings(n, w.Marks.With(""))
+	c.keepMisgivings(n, w.Reasons(""))
 	c.unlock()
 	version, err := w.draft.Seal()
 	c.mu.Lock()

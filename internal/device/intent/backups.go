@@ -1,14 +1,14 @@
 package intent
 
 import (
-	"bytes"
-
 	"vouch/internal/device/entry"
 	"vouch/internal/device/seen"
+	"vouch/internal/device/settle"
 	"vouch/internal/device/tree"
+	"vouch/internal/wire"
 )
 
-// A backup that only holds an earlier revision of its original is nothing new to a program that has read the latest.
+// A backup that only holds an earlier revision of its original is nothing new to a program that has read the latest, and makes that the backup.
 
 // maxOutdated revisions are remembered. A forgotten one costs a mark or a conflict copy.
 const maxOutdated = 16384
@@ -25,17 +25,10 @@ func (j *Judge) noteOutdated(e tree.File) {
 	}
 }
 
-// meetBackup runs before a program destroys what a file holds.
-func (j *Judge) meetBackup(program *seen.Program, e tree.File) {
-	place := e.Whereabouts()
-	if place == nil || entry.VersionOf(e.Saved).Theirs == 0 {
-		return
-	}
-	name, ok := j.outdated.Peek(outdated{e.Folder.Key(place.Directory), entry.SumOf(e.Saved.Content)})
-	if !ok || len(place.Name) <= len(name) || !bytes.HasPrefix(place.Name, []byte(name)) {
-		return
-	}
-	if original := j.core.At(e.Folder, tree.PlaceIn(place.Directory, name)); original.GetSaved() != nil && program.Holds(j.TargetOf(original)) {
-		program.Outdate(j.TargetOf(e))
+// meetBackup runs before a program puts a file at a place, in the stead of what old holds.
+func (j *Judge) meetBackup(program *seen.Program, original, old tree.File, place *wire.Place) {
+	name, ok := j.outdated.Peek(outdated{old.Folder.Key(place.Directory), entry.SumOf(old.Saved.Content)})
+	if ok && original.Place.EqualVT(tree.PlaceIn(place.Directory, name)) && settle.IsBackup(original.Place, place) && program.Holds(j.TargetOf(original)) {
+		program.Outdate(j.TargetOf(old))
 	}
 }

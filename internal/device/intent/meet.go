@@ -48,7 +48,6 @@ func (j *Judge) noteSuccessor(program *seen.Program, e tree.File) {
 func (j *Judge) meetToChange(program *seen.Program, e tree.File) {
 	program.BeginChange(e.ID)
 	j.meet(program, e)
-	j.meetBackup(program, e)
 	program.BeginOverwrite(j.TargetOf(e))
 }
 
@@ -57,9 +56,6 @@ func (j *Judge) meetToRemove(program *seen.Program, e tree.File) {
 	program.BeginChange(e.ID)
 	j.meet(program, e)
 	t := j.TargetOf(e)
-	if program.Stale(t, seen.Replace) {
-		j.meetBackup(program, e)
-	}
 	program.BeginRemoval(t)
 	program.Remove(t.Path)
 }

@@ -33,7 +33,9 @@ func (j *Judge) judgePlacing(p Process, source, heir tree.File, place *wire.Plac
 	}
 	author, t := cmp.Or(born.author, mover), j.rivalOf(source, place)
 	j.descend(p, source.Folder, place)
-	j.takeIn(mover, source)
+	if j.takeIn(mover, source); replaces {
+		j.meetBackup(mover, source, heir, place)
+	}
 	for _, program := range []*seen.Program{author, mover} {
 		if replaces {
 			j.meetToChange(program, heir)

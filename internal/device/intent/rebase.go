@@ -9,6 +9,7 @@ import (
 	"vouch/internal/device/content"
 	"vouch/internal/device/entry"
 	"vouch/internal/device/seen"
+	"vouch/internal/doubt"
 	"vouch/internal/wire"
 )
 
@@ -87,4 +88,13 @@ func (p *Patch) Base(ctx context.Context, history History, store *content.Store,
 		return nil
 	}
 	return store.DraftOf(ctx, name, reply.Revisions[0].Content)
+}
+
+// Reasons lists those to mark it, with one more that may be empty, should it come back from a crash as a save.
+func (w *Draft) Reasons(more string) []string {
+	reasons := w.Marks.With(more)
+	if w.Mixes && !w.Truncated {
+		return append(slices.Clip(reasons), doubt.Mixed)
+	}
+	return reasons
 }

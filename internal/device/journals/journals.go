@@ -192,3 +192,13 @@ func (j *Finder) Held() []tree.File {
 	}
 	return slices.Collect(maps.Values(found))
 }
+
+// LeftWithout returns the database that has been sent, if a file is a hot journal that was copied beside it afterwards.
+func (j *Finder) LeftWithout(journal tree.File) tree.File {
+	owner := j.OwnerAt(journal.Folder, journal.Place)
+	if owner.GetAgreed() == nil || owner.Unsent != nil || owner.Draft != nil || journal.Unsent == nil ||
+		Ask(j, owner.Folder, owner.Place, database.Directory.Journal) != database.Copied {
+		return tree.File{}
+	}
+	return owner
+}

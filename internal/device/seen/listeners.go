@@ -109,28 +109,3 @@ func (info ProcessInfo) streams() map[int]string {
 	}
 	return info.Streams()
 }
-
-// takeIn records what p reads for a shell. A shell's fork opens a command's input before it becomes that command.
-func (l listener) takeIn(p *Program, t Target, hadNoText bool) {
-	r := recordOf(t, ByReading)
-	r.IsSummary = hadNoText && p.info.Summarises
-	if l.put(t, r); hadNoText && p.info.IsShell {
-		p.mayOnlySummarise = append(p.mayOnlySummarise, l)
-	}
-}
-
-// AwaitsCommand reports whether NoteCommand must hear of p's first read from what it has just opened.
-func (p *Program) AwaitsCommand() bool { return len(p.mayOnlySummarise) > 0 }
-
-// NoteCommand completes the Read of an open.
-func (p *Program) NoteCommand(t Target) {
-	shells := p.mayOnlySummarise
-	p.mayOnlySummarise = nil
-	p.refresh()
-	for _, l := range shells {
-		if r, _ := l.own(t); p.info.Summarises && r.Source == ByReading && r.Version == t.Version {
-			r.IsSummary = true
-			l.put(t, r)
-		}
-	}
-}

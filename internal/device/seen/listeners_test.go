@@ -36,7 +36,7 @@ func TestACountBringsUpToDateOnlyAShellThatHasNoText(t *testing.T) {
 	const script, writer = 20, 21
 	next := theirs
 	next.Version = seen.Version{Content: 77, Theirs: 77}
-	for first, isStale := range map[string]bool{"wc f": false, "wc <f": false, "cat f": true, "cat <f": true} {
+	for first, isStale := range map[string]bool{"wc f": false, "wc <f": false, "cat f": true, "cat <f": true, "wc f, and sort f >g": true} {
 		m := newMachine()
 		m.processes[script] = seen.ProcessInfo{Stamp: 1, IsShell: true, Descriptors: holding(map[int]string{3: "pipe:[2]"})}
 		m.processes[writer] = seen.ProcessInfo{Stamp: 1, Parent: script}
@@ -49,6 +49,9 @@ func TestACountBringsUpToDateOnlyAShellThatHasNoText(t *testing.T) {
 		reader.Read(theirs)
 		if m.processes[30] = command; reader.AwaitsCommand() {
 			reader.NoteCommand(theirs)
+		}
+		if m.processes[32] = m.processes[writer]; strings.Contains(first, "sort") {
+			m.Program(32).Read(theirs)
 		}
 		command.Summarises = true
 		m.processes[31] = command

@@ -19,8 +19,6 @@ type Program struct {
 	parent  *Program
 	kin     []*Program // Those that may have started it, if its parent has only adopted it.
 	heardBy []listener // Nil until it reads.
-	// mayOnlySummarise are those of them that have none of the text which it has just opened, unless its command gives them that.
-	mayOnlySummarise []listener
 
 	lastRead  *Rereading // See Program.BeginChange.
 	isSketch  bool       // It was described for a lookup.
@@ -35,6 +33,8 @@ type Program struct {
 	isBlind       bool             // See Program.Overlook.
 	source        *Program         // The reader that its latest change works for. See Program.BeginOverwrite.
 	descended     map[uint64]int64 // The time of the search that each path was last given. See Table.Descend.
+
+	counts counts
 
 	gaps   Gaps
 	byPath map[uint64]*dated
@@ -125,12 +125,12 @@ func (p *Program) Read(t Target) {
 	}
 	p.put(t, recordOf(t, ByReading))
 	p.noteViewing(t)
-	p.mayOnlySummarise = nil
+	p.noteTaking(t)
 	for _, l := range p.listeners() {
 		switch old, knows := l.own(t); {
-		case p.info.Summarises && old.Source == ByReading && !old.IsSummary:
+		case p.info.Summarises && old.Source == ByReading && !l.counts.only[t.Path]:
 		case l.substitutes && (knows || len(l.byPath) < MaxRecords/2): // It may hand that to its next command.
-			l.takeIn(p, t, old.IsSummary || old.Source == BySaving)
+			l.put(t, recordOf(t, ByReading))
 		case !knows && len(l.byPath) < MaxRecords/2:
 			if l.put(t, recordOf(t, ByChild)); l.isGuess {
 				l.Glance(t)
@@ -190,10 +190,10 @@ func (p *Program) Save(replaced, saved Target) {
 	p.input = saver{}
 	informant, old := p.informant(replaced)
 	r, isOwn := recordOf(saved, old.Source), replaced.Content == 0 || p.Stale(replaced, Replace)
-	if r.IsSummary = old.IsSummary; informant != nil {
+	if informant != nil {
 		informant.put(saved, r)
 	}
-	switch r.Source, r.IsSummary = BySaving, false; {
+	switch r.Source = BySaving; {
 	case informant == p || p.isShell():
 	case informant == nil || isOwn:
 		p.put(saved, r)

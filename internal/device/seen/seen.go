@@ -84,7 +84,6 @@ type Record struct {
 	Glanced    Sum    // The colleague's content of which it has read only the start, or which it only may have taken in.
 	Deleted    Sum    // The colleague's content whose deletion by it has been undone.
 	Source     Source
-	IsSummary  bool // It is a shell's, which has taken in none of the file's text, only a count or a sum. That is not stored.
 }
 
 // Source says how a program came to know a file. Its later saves leave that as it is. The values are stored.

@@ -53,7 +53,7 @@ func (s *Keeper) choose(path string, keep entry.Keep, overrides func(entry.Keep)
 		if keep == entry.Keep_PINNED {
 			s.notePinned(e)
 		} else if overrides(entry.Keep_PINNED) {
-			s.endWaitingPins(e)
+			s.endPins(e)
 		}
 	})
 	if err != nil {

@@ -1,7 +1,6 @@
 package space
 
 import (
-	"bytes"
 	"fmt"
 	"slices"
 	"strings"
@@ -11,39 +10,51 @@ import (
 	"vouch/internal/wire"
 )
 
-// Only this device's person ends a pin. One that sync deletes stays with its path, and with the one at which
-// it was made, for whatever has those next: a colleague who replaces a tree often moves the old one aside first.
+// Only this device's person ends a pin. One that sync deletes waits at each path that colleagues' moves have given it,
+// for whatever has one next: a colleague who replaces a tree often moves the old one aside first.
 
-// The second part of these rows' keys in Tables.Evicted.
-const (
-	waitingPin = 0 // Then the path.
-	pinnedAt   = 1 // Then the entry → its path.
-)
+// The second part of these rows' keys in Tables.Evicted. The third is the pinned entry, and the value its paths, oldest first.
+const standingPin, waitingPin = 0, 1
 
-func (s *Keeper) waitingRow(f *tree.Folder, path string) []byte {
-	return append(s.tables.Evicted.In(f, waitingPin), path...)
+// maxPinPaths are kept of each: its first, and its latest.
+const maxPinPaths = 8
+
+type pin struct {
+	id    uint64
+	paths []string
 }
 
-// waitingPins lists the paths of a folder's.
-func (s *Keeper) waitingPins(f *tree.Folder) (paths []string) {
-	all := s.waitingRow(f, "")
-	for key := range s.index.From(all, all) {
-		paths = append(paths, string(key[len(all):]))
+func (s *Keeper) pins(f *tree.Folder, state uint64) (all []pin) {
+	table := s.tables.Evicted.In(f, state)
+	for key, row := range s.index.From(table, table) {
+		all = append(all, pin{tree.LastPart(key), strings.Split(string(row), "\x00")})
 	}
-	return paths
+	return all
+}
+
+func (s *Keeper) storePin(f *tree.Folder, state uint64, p pin) {
+	if len(p.paths) > maxPinPaths {
+		p.paths = slices.Delete(p.paths, 1, 2)
+	}
+	s.index.Put(s.tables.Evicted.In(f, state, p.id), []byte(strings.Join(p.paths, "\x00")))
 }
 
 func (s *Keeper) notePinned(e tree.File) {
 	if e.Place != nil {
-		s.index.Put(s.tables.Evicted.In(e.Folder, pinnedAt, e.ID), []byte(s.core.PathWithin(e.Folder, e.Place)))
+		s.storePin(e.Folder, standingPin, pin{e.ID, []string{s.core.PathWithin(e.Folder, e.Place)}})
 	}
 }
 
-// endWaitingPins takes a choice for a directory, which overrides those beneath it.
-func (s *Keeper) endWaitingPins(top tree.File) {
-	for _, path := range s.waitingPins(top.Folder) {
-		if top.IsRoot() || strings.HasPrefix(path, s.core.PathWithin(top.Folder, top.Place)+"/") {
-			s.index.Delete(s.waitingRow(top.Folder, path))
+// endPins takes a choice that overrides those at and beneath an entry.
+func (s *Keeper) endPins(top tree.File) {
+	isBeneath := func(path string) bool {
+		return top.IsRoot() || strings.HasPrefix(path+"/", s.core.PathWithin(top.Folder, top.Place)+"/")
+	}
+	for _, state := range []uint64{standingPin, waitingPin} {
+		for _, p := range s.pins(top.Folder, state) {
+			if slices.ContainsFunc(p.paths, isBeneath) {
+				s.index.Delete(s.tables.Evicted.In(top.Folder, state, p.id))
+			}
 		}
 	}
 }
@@ -53,27 +64,38 @@ func (s *Keeper) PassPin(e tree.File, r *wire.Revision) {
 	if !r.Deleted || e.Keep != entry.Keep_PINNED {
 		return
 	}
-	row := s.tables.Evicted.In(e.Folder, pinnedAt, e.ID)
-	first := bytes.Clone(s.index.Get(row))
-	if tree.SetRow(s.index, row, nil); e.Place == nil {
-		return
+	key := s.tables.Evicted.In(e.Folder, standingPin, e.ID)
+	paths := strings.FieldsFunc(string(s.index.Get(key)), func(r rune) bool { return r == 0 })
+	if tree.SetRow(s.index, key, nil); e.Place != nil {
+		s.storePin(e.Folder, waitingPin, pin{e.ID, append(paths, s.core.PathWithin(e.Folder, e.Place))})
+		s.seekHeirs(e.Folder)
 	}
-	if s.index.Put(s.waitingRow(e.Folder, s.core.PathWithin(e.Folder, e.Place)), tree.Present); first != nil {
-		s.index.Put(s.waitingRow(e.Folder, string(first)), tree.Present)
+}
+
+// notePlaced hears of each entry that has come to a place, perhaps from another.
+func (s *Keeper) notePlaced(e tree.File, from *wire.Place) {
+	if from != nil && !from.EqualVT(e.Place) && (e.IsDir() || e.Keep == entry.Keep_PINNED) {
+		s.followMove(e, from)
 	}
 	s.seekHeirs(e.Folder)
 }
 
-// notePlaced hears of each entry that has a new place.
-func (s *Keeper) notePlaced(e tree.File) {
-	if e.Keep == entry.Keep_PINNED && e.Vacated() { // It was moved here.
-		s.notePinned(e)
+func (s *Keeper) followMove(e tree.File, from *wire.Place) {
+	for _, state := range []uint64{standingPin, waitingPin} {
+		for _, p := range s.pins(e.Folder, state) {
+			rest, isMoved := strings.CutPrefix(p.paths[len(p.paths)-1], s.core.PathWithin(e.Folder, from))
+			if !isMoved || rest != "" && rest[0] != '/' {
+				continue
+			} else if e.Vacated() && state == standingPin { // Its own person has moved it.
+				p.paths = nil
+			}
+			s.storePin(e.Folder, state, pin{p.id, append(p.paths, s.core.PathWithin(e.Folder, e.Place)+rest)})
+		}
 	}
-	s.seekHeirs(e.Folder)
 }
 
 func (s *Keeper) seekHeirs(f *tree.Folder) {
-	if s.seeking[f] || len(s.waitingPins(f)) == 0 {
+	if s.seeking[f] || len(s.pins(f, waitingPin)) == 0 {
 		return
 	}
 	s.seeking[f] = true
@@ -92,23 +114,31 @@ func (s *Keeper) pinHeirs(f *tree.Folder) (chosen []string) {
 	if !slices.Contains(s.core.Folders(), f) {
 		return nil
 	}
-	for _, path := range s.waitingPins(f) {
-		e := s.core.Get(f.Root())
-		for name := range strings.SplitSeq(path, "/") {
-			if e.Entry != nil {
-				e = s.core.At(f, tree.PlaceIn(e.ID, name))
+	for _, p := range s.pins(f, waitingPin) {
+		for _, path := range p.paths {
+			e := s.at(f, path)
+			if !e.Exists() || !e.Alive() {
+				continue
 			}
+			s.index.Delete(s.tables.Evicted.In(f, waitingPin, p.id))
+			s.core.SetKeep(e.Key, entry.Keep_PINNED)
+			if s.notePinned(e); e.Saved.GetPartial() {
+				s.core.Download(s.core.Get(e.Key))
+			}
+			s.rekeep()
+			chosen = append(chosen, fmt.Sprintf(pinName, f.Id, e.ID, entry.Keep_PINNED))
+			break
 		}
-		if !e.Exists() || !e.Alive() {
-			continue
-		}
-		s.index.Delete(s.waitingRow(f, path))
-		s.core.SetKeep(e.Key, entry.Keep_PINNED)
-		if s.notePinned(e); e.Saved.GetPartial() {
-			s.core.Download(s.core.Get(e.Key))
-		}
-		s.rekeep()
-		chosen = append(chosen, fmt.Sprintf(pinName, f.Id, e.ID, entry.Keep_PINNED))
 	}
 	return chosen
+}
+
+func (s *Keeper) at(f *tree.Folder, path string) tree.File {
+	e := s.core.Get(f.Root())
+	for name := range strings.SplitSeq(path, "/") {
+		if e.Entry != nil {
+			e = s.core.At(f, tree.PlaceIn(e.ID, name))
+		}
+	}
+	return e
 }

@@ -160,7 +160,7 @@ func (s *Keeper) Changed(change tree.Change) {
 	s.storedBytes += entry.StoredBytes(e.Entry) - entry.StoredBytes(change.Before)
 	s.Stock.Changed(change)
 	if s.reviewKeep(e, change.Before); e.Place != nil && (!e.Place.EqualVT(change.Before.Place) || e.Alive() && !change.Before.Alive()) {
-		s.notePlaced(e)
+		s.notePlaced(e, change.Before.Place)
 	}
 	if size, ok := s.reserved[e.Key]; ok && !e.Saved.GetPartial() {
 		s.release(e.Key, size)
