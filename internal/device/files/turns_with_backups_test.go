@@ -11,41 +11,45 @@ import (
 )
 
 func TestTakingTurnsReplacesAColleaguesBackupButNotTheirEditOfIt(t *testing.T) {
-	inBubble(t, func(t *testing.T, s *servers) {
-		a, b := s.join("a"), s.join("b")
-		editors := []*member{a.as(newEditor()), b.as(newEditor())}
-		save := func(turn int) {
-			editor := editors[turn%2]
-			editor.read("scene")
-			editor.write("scene@", fmt.Sprint("turn ", turn))
-			editor.play("mv scene scene1;mv scene@ scene;s")
-			settle(a, b, a)
-		}
-		a.write("scene", "first")
-		settle(a, b)
-		for turn := range 4 {
-			save(turn)
-		}
-		require.Equal(t, tree{"scene": "turn 3", "scene1": "turn 2"}, requireSame(a, b))
-		require.False(t, slices.ContainsFunc(s.revisions(), func(r *wire.Revision) bool { return r.Doubt.GetUnread() }))
-		b.play("r scene1;u scene1")
-		settle(b, a)
-		save(4)
-		require.Contains(t, contents(requireSame(a, b)), unread)
-	})
+	for _, first := range []string{"", "rm scene1;"} {
+		inBubble(t, func(t *testing.T, s *servers) {
+			a, b := s.join("a"), s.join("b")
+			editors := []*member{a.as(newEditor()), b.as(newEditor())}
+			save := func(turn int) {
+				editor := editors[turn%2]
+				editor.read("scene")
+				editor.write("scene@", fmt.Sprint("turn ", turn))
+				editor.play(first + "mv scene scene1;mv scene@ scene;s")
+				settle(a, b, a)
+			}
+			a.write("scene", "first")
+			settle(a, b)
+			for turn := range 4 {
+				save(turn)
+			}
+			require.Equal(t, tree{"scene": "turn 3", "scene1": "turn 2"}, requireSame(a, b))
+			require.False(t, slices.ContainsFunc(s.revisions(), func(r *wire.Revision) bool { return r.Doubt.GetUnread() }))
+			b.play("r scene1;u scene1")
+			settle(b, a)
+			save(4)
+			require.Contains(t, contents(requireSame(a, b)), unread)
+		})
+	}
 }
 
 func TestAStaleSaveReplacesNoColleaguesCopyOfAnEarlierRevision(t *testing.T) {
-	inBubble(t, func(t *testing.T, s *servers) {
-		a, b := s.join("a"), s.join("b")
-		editor := a.as(newEditor())
-		editor.play("w config;w config.prod;s")
-		for _, step := range []string{"u config", "u config.prod", "w config"} {
-			settle(a, b)
-			b.play(step)
-			settle(b, a)
-		}
-		editor.play("r config;w config.prod")
-		require.Equal(t, unread, requireSame(a, b)["config.prod"])
-	})
+	for _, steps := range []string{"w config.prod", "rm config.prod", "rm config.prod;w config.prod"} {
+		inBubble(t, func(t *testing.T, s *servers) {
+			a, b := s.join("a"), s.join("b")
+			editor := a.as(newEditor())
+			editor.play("w config;w config.prod;s")
+			for _, step := range []string{"u config", "u config.prod", "w config"} {
+				settle(a, b)
+				b.play(step)
+				settle(b, a)
+			}
+			editor.play("r config;" + steps)
+			require.Equal(t, unread, requireSame(a, b)["config.prod"], steps)
+		})
+	}
 }

@@ -1,6 +1,8 @@
 package intent
 
 import (
+	"strings"
+
 	"vouch/internal/device/entry"
 	"vouch/internal/device/seen"
 	"vouch/internal/device/settle"
@@ -25,10 +27,36 @@ func (j *Judge) noteOutdated(e tree.File) {
 	}
 }
 
-// meetBackup runs before a program puts a file at a place, in the stead of what old holds.
-func (j *Judge) meetBackup(program *seen.Program, original, old tree.File, place *wire.Place) {
-	name, ok := j.outdated.Peek(outdated{old.Folder.Key(place.Directory), entry.SumOf(old.Saved.Content)})
-	if ok && original.Place.EqualVT(tree.PlaceIn(place.Directory, name)) && settle.IsBackup(original.Place, place) && program.Holds(j.TargetOf(original)) {
+// originalOf returns the file beside a place of which old is an outdated backup, if a program has read that. Otherwise it is none.
+func (j *Judge) originalOf(program *seen.Program, old tree.File, place *wire.Place) tree.File {
+	name, ok := j.outdated.Peek(outdated{old.Folder.Key(place.Directory), entry.SumOf(old.Saved.GetContent())})
+	if !ok || name == string(place.Name) || !strings.HasPrefix(string(place.Name), name) {
+		return tree.File{}
+	}
+	if original := j.core.At(old.Folder, tree.PlaceIn(place.Directory, name)); original.GetSaved() != nil && program.Holds(j.TargetOf(original)) {
+		return original
+	}
+	return tree.File{}
+}
+
+// replaceBackup runs before a program puts source at a place, in the stead of what old holds.
+func (j *Judge) replaceBackup(program *seen.Program, source, old tree.File, place *wire.Place) {
+	if j.originalOf(program, old, place).Key == source.Key {
 		program.Outdate(j.TargetOf(old))
+	}
+}
+
+// clearBackup runs before a stale program deletes a file. That makes way for a backup if the original's next save is ready beside it.
+func (j *Judge) clearBackup(program *seen.Program, old tree.File) {
+	original := j.originalOf(program, old, old.Place)
+	if original.Entry == nil {
+		return
+	}
+	for id := range j.core.Children(old.Folder.Key(old.Place.Directory)) {
+		next := j.core.Get(old.Folder.Key(id))
+		if name := string(next.Place.Name); strings.HasPrefix(name, string(original.Place.Name)) && settle.IsTemporary(name) && j.birthOf(next).author == program {
+			program.Outdate(j.TargetOf(old))
+			return
+		}
 	}
 }

@@ -56,6 +56,9 @@ func (j *Judge) meetToRemove(program *seen.Program, e tree.File) {
 	program.BeginChange(e.ID)
 	j.meet(program, e)
 	t := j.TargetOf(e)
+	if e.Place != nil && program.Stale(t, seen.Replace) {
+		j.clearBackup(program, e)
+	}
 	program.BeginRemoval(t)
 	program.Remove(t.Path)
 }

@@ -34,7 +34,7 @@ func (j *Judge) judgePlacing(p Process, source, heir tree.File, place *wire.Plac
 	author, t := cmp.Or(born.author, mover), j.rivalOf(source, place)
 	j.descend(p, source.Folder, place)
 	if j.takeIn(mover, source); replaces {
-		j.meetBackup(mover, source, heir, place)
+		j.replaceBackup(mover, source, heir, place)
 	}
 	for _, program := range []*seen.Program{author, mover} {
 		if replaces {
