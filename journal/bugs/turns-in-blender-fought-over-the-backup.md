@@ -3,7 +3,8 @@
 - **Who found it:** a model that played a studio's day.
 - **How it showed:** each save moves `scene.blend` to `scene.blend1`. The second person's was marked for replacing a backup unread, and the third turn made a conflict copy of it.
 - **Cause:** the backup counted as a colleague's work of its own.
-- **Fix:** a program that has read a file may destroy one beside it whose name begins with the same, and which holds exactly what sync has replaced there. An edited backup is protected as before.
+- **Fix:** a program that has read a file may move it over one whose name begins with the same, and which holds exactly what sync has replaced there. It may delete that first, as Blender does, if its next save is ready beside it. An edited backup is protected as before.
+- **What failed:** letting it destroy such a file in any way. A tester found that a stale `config.prod` then replaced a colleague's copy of `config`.
 - **Rejected:** going by the name alone, since `notes.txt.old` may have been edited.
 - **Still needless:** the last 16,384 replaced revisions are kept in memory. A device that never showed the backup's bytes under the first name, or has restarted since, behaves as before. That is in the known issues.
 - **Tests:** `TestTakingTurnsReplacesAColleaguesBackupButNotTheirEditOfIt`, `issues/needless-holds`.
