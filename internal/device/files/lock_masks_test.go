@@ -34,7 +34,8 @@ func TestTheModeThatShowsALockNeverBecomesTheFiles(t *testing.T) {
 			require.NoError(a.t, a.setAttr("f.tmp", readOnly))
 			a.rename("f.tmp", "f")
 		}, 0o444},
-		"by a person": {func(a, _ *member) { require.NoError(a.t, a.setAttr("f", readOnly)) }, 0o444},
+		"with no save": {func(_, editor *member) { require.NoError(editor.t, editor.setAttr("f", readOnly)) }, 0o444},
+		"by a person":  {func(a, _ *member) { require.NoError(a.t, a.setAttr("f", readOnly)) }, 0o444},
 	} {
 		inBubble(t, func(t *testing.T, s *servers) {
 			a, b := s.join("a"), s.join("b")

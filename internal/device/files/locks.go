@@ -23,8 +23,8 @@ func (c *Core) newLocks() *locks.Guard {
 func (c *Core) NoteShownLock(p Process, number Node) {
 	c.mu.Lock()
 	defer c.unlock()
-	if n := c.byNumber[number]; n != nil {
-		c.locks.Shown(c.intent.Program(p), c.entryOf(n).view())
+	if c.intent.Inquire(p); c.byNumber[number] != nil {
+		c.locks.Shown(c.intent.Program(p), c.entryOf(c.byNumber[number]).view())
 	}
 }
 

@@ -22,14 +22,22 @@ func (g *Guard) Shown(program *seen.Program, e tree.File) {
 		return
 	}
 	seers, _ := g.masked.Peek(e.Key)
-	for _, seer := range program.WithShells() {
+	for _, seer := range program.Informed() {
 		seers = append(slices.DeleteFunc(seers, func(old seen.Runner) bool { return old == seer }), seer)
 	}
 	g.masked.Add(e.Key, seers[max(0, len(seers)-maxSeers):])
 }
 
-// ModeBy returns the mode that a program means for a file. One whose job saw that masked only gives back what it saw.
+// ModeBy returns the mode that a program means by a chmod. Only a save is a reason to give a file back the mode that it had.
 func (g *Guard) ModeBy(program func() *seen.Program, e tree.File, mode uint32) uint32 {
+	if e.GetDraft() == nil && e.GetSaved().GetForeign() {
+		return mode
+	}
+	return g.unmasked(program, e, mode)
+}
+
+// unmasked takes a program whose job saw the mode masked to give back only what it saw.
+func (g *Guard) unmasked(program func() *seen.Program, e tree.File, mode uint32) uint32 {
 	seers, isMasked := g.masked.Peek(e.Key)
 	saw := func(r seen.Runner) bool { return slices.Contains(seers, r) }
 	if own := e.GetSaved().GetAttributes().GetMode(); isMasked && mode == own&^writeBits && slices.ContainsFunc(program().Work(nil).Line, saw) {
@@ -42,7 +50,7 @@ func (g *Guard) ModeBy(program func() *seen.Program, e tree.File, mode uint32) u
 func (g *Guard) Unmask(program *seen.Program, e tree.File, next *wire.Attributes) *wire.Attributes {
 	if program != nil && next != nil && g.masked.Contains(e.Key) {
 		next = next.CloneVT()
-		next.Mode = g.ModeBy(func() *seen.Program { return program }, e, next.Mode)
+		next.Mode = g.unmasked(func() *seen.Program { return program }, e, next.Mode)
 		g.core.ShowLock(e.Key)
 	}
 	return next

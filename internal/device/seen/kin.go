@@ -55,13 +55,15 @@ func (w Work) GoesOnFrom(earlier Work) bool {
 	return false
 }
 
-// WithShells lists p, and the shells of its job that may take in its output.
-func (p *Program) WithShells() (all []Runner) {
-	for i, q := range p.job() {
-		if i > 0 && !q.info.IsShell && !q.info.IsWrapper {
-			break
+// Informed lists those who learn what p is shown: p, unless it is a shell, and the shells that take in its output.
+func (p *Program) Informed() (all []Runner) {
+	if !p.isShell() {
+		all = append(all, Runner{p.process, p.info.Stamp})
+	}
+	for _, l := range p.heardBy {
+		if l.substitutes {
+			all = append(all, Runner{l.process, l.info.Stamp})
 		}
-		all = append(all, Runner{q.process, q.info.Stamp})
 	}
 	return all
 }
