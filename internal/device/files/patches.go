@@ -65,10 +65,9 @@ func (c *Core) finishPatch(n *node, shown *content.Version) {
 	}
 	w.Mixes, w.Op = false, c.newOpID() // A crash may yet bring the draft back, with its own.
 	c.finishSave(n, meant)
-	e := c.entryOf(n)
+	e, stored := c.entryOf(n), c.rounds.Track(shown)
 	n.version = shown
 	meant.Close()
-	stored := c.rounds.Track(shown)
 	c.invalidate(e, e.Place)
 	c.retireNode(e)
 	n.orphan.saved, n.orphan.isPatched, stored.Attributes = stored, true, w.Attributes
