@@ -9,7 +9,6 @@ import (
 
 	"vouch/internal/device/content"
 	"vouch/internal/device/entry"
-	"vouch/internal/device/seen"
 	"vouch/internal/disk"
 	"vouch/internal/wire"
 )
@@ -42,7 +41,7 @@ func (c *Core) SetAttr(ctx context.Context, p Process, number Node, change Chang
 	if change.Mode != nil || change.Mtime != nil {
 		err := c.changeAttributes(number, change.Mtime != nil, func(attributes *wire.Attributes) error {
 			if change.Mode != nil {
-				attributes.Mode = c.locks.ModeBy(func() *seen.Program { return c.intent.Program(p) }, c.entryOf(c.byNumber[number]).view(), uint32(change.Mode.Perm()))
+				attributes.Mode = c.locks.ModeBy(p, c.intent.Program, c.entryOf(c.byNumber[number]).view(), uint32(change.Mode.Perm()))
 			}
 			if change.Mtime != nil {
 				attributes.MtimeNs = int64(change.Mtime.Sub(time.Unix(0, 0))) // Unlike UnixNano, Sub saturates.

@@ -7,9 +7,8 @@ import (
 	"vouch/internal/device/intent"
 )
 
-// A patch means something only on the bytes that its program knows. So a stale program's draft begins as
-// a copy of those, from the servers. If others have the colleague's open, its writes are repeated on that copy at its end.
-// Failing both, its conflict copy is marked.
+// A patch means something only on the bytes that its program knows. So a stale program's draft begins as a copy of those, from
+// the servers, or is repeated on one at its end if others have the colleague's open. Failing both, its conflict copy is marked.
 
 // NoteRead is as in package vfs.
 func (c *Core) NoteRead(p Process, number Handle, end int64) {

@@ -29,18 +29,18 @@ func (g *Guard) Shown(program *seen.Program, e tree.File) {
 }
 
 // ModeBy returns the mode that a program means by a chmod. Only a save is a reason to give a file back the mode that it had.
-func (g *Guard) ModeBy(program func() *seen.Program, e tree.File, mode uint32) uint32 {
-	if e.GetDraft() == nil && e.GetSaved().GetForeign() {
+func (g *Guard) ModeBy(p seen.Process, programOf func(seen.Process) *seen.Program, e tree.File, mode uint32) uint32 {
+	if !g.masked.Contains(e.Key) || mode&writeBits != 0 || e.GetDraft() == nil && e.GetSaved().GetForeign() {
 		return mode
 	}
-	return g.unmasked(program, e, mode)
+	return g.unmasked(programOf(p), e, mode)
 }
 
 // unmasked takes a program whose job saw the mode masked to give back only what it saw.
-func (g *Guard) unmasked(program func() *seen.Program, e tree.File, mode uint32) uint32 {
-	seers, isMasked := g.masked.Peek(e.Key)
+func (g *Guard) unmasked(program *seen.Program, e tree.File, mode uint32) uint32 {
+	seers, _ := g.masked.Peek(e.Key)
 	saw := func(r seen.Runner) bool { return slices.Contains(seers, r) }
-	if own := e.GetSaved().GetAttributes().GetMode(); isMasked && mode == own&^writeBits && slices.ContainsFunc(program().Work(nil).Line, saw) {
+	if own := e.GetSaved().GetAttributes().GetMode(); mode == own&^writeBits && slices.ContainsFunc(program.Work(nil).Line, saw) {
 		return own
 	}
 	return mode
@@ -50,7 +50,7 @@ func (g *Guard) unmasked(program func() *seen.Program, e tree.File, mode uint32)
 func (g *Guard) Unmask(program *seen.Program, e tree.File, next *wire.Attributes) *wire.Attributes {
 	if program != nil && next != nil && g.masked.Contains(e.Key) {
 		next = next.CloneVT()
-		next.Mode = g.unmasked(func() *seen.Program { return program }, e, next.Mode)
+		next.Mode = g.unmasked(program, e, next.Mode)
 		g.core.ShowLock(e.Key)
 	}
 	return next
