@@ -1,38 +1,57 @@
 package files_test
 
 import (
+	"errors"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"vouch/internal/testbed/known"
 )
 
 func TestAFileThatAwaitsMendedRulesKeepsItsSavesAsItLosesItsName(t *testing.T) {
-	for name, rules := range map[string]string{"it leaves": "*.o\n", "it stays": "/doc\n"} {
-		t.Run(name, func(t *testing.T) {
-			inBubble(t, func(t *testing.T, s *servers) {
-				a, b := s.join("A"), s.join("B")
-				b.disconnect()
-				a.write(rulesName, noise(1, 2*megabyte))
-				b.write("doc", "theirs")
-				for _, text := range []string{"one", "two"} {
-					time.Sleep(time.Minute)
-					a.write("doc", text)
-				}
-				b.connect()
-				time.Sleep(time.Minute)
-				require.Equal(t, "theirs", a.read("doc"))
-				a.write(rulesName, rules)
-				time.Sleep(time.Minute)
-				require.Contains(t, contents(a.tree()), "two")
-				if name == "it leaves" {
-					require.Equal(t, []string{"theirs", "one", "two"}, s.savesOfDoc())
-				} else {
-					require.Equal(t, []string{"theirs"}, s.savesOfDoc())
-				}
-			})
-		})
-	}
+	inBubble(t, func(t *testing.T, s *servers) {
+		a, b := s.join("A"), s.join("B")
+		b.disconnect()
+		a.write(rulesName, noise(1, 2*megabyte))
+		b.write("doc", "theirs")
+		for _, text := range []string{"one", "two"} {
+			time.Sleep(time.Minute)
+			a.write("doc", text)
+		}
+		b.connect()
+		time.Sleep(time.Minute)
+		require.Equal(t, "theirs", a.read("doc"))
+		for name, text := range a.tree() {
+			if text == "two" {
+				require.NoError(t, a.tryLink(name, "doc.link"))
+			}
+		}
+		a.write(rulesName, "/doc\n")
+		time.Sleep(time.Minute)
+		require.Equal(t, "two", a.read("doc.link"))
+		require.Equal(t, []string{"one"}, a.quarantined())
+		require.Equal(t, []string{"theirs"}, s.savesOfDoc())
+	})
+}
+
+func TestALinkToAWaitingFileThatHasMovedStays(t *testing.T) {
+	inBubble(t, func(t *testing.T, s *servers) {
+		a, b := s.join("A"), s.join("B")
+		release := a.awaitRules(b, "/d/settings\n")
+		a.mkdir("d")
+		a.write("d/settings", "secret")
+		a.rename("d", "e")
+		require.NoError(t, a.tryLink("e/settings", "doc"))
+		release()
+		settle(a, b)
+		var fault error
+		if len(s.savesOfDoc()) > 0 {
+			fault = errors.New("it left")
+		}
+		known.Fails(t, "it left", fault)
+	})
 }
 
 func TestAWaitingFileStaysIfItsDirectoryMovesOutOfARulesReach(t *testing.T) {

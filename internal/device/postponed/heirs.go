@@ -94,8 +94,21 @@ func (p *Saves) follow(e tree.File, from *wire.Place) {
 	}
 }
 
+const displacedReason = "unsent: it is an earlier save of a file that was waiting for ignore rules when a colleague's took its name"
+
 // Displace runs before sync moves a file aside. Its history goes along, since the name's is now a colleague's.
+// What awaits rules stays here from then on, and keeps only its last save, so the others go to quarantine.
 func (p *Saves) Displace(e tree.File, to *wire.Place) {
+	if p.cfg.Rules.EndWait(e) {
+		for k, saves := range p.byFile {
+			for _, s := range slices.Clone(saves) {
+				if heir := p.heir(s); k.Folder == e.Folder && heir.Exists() && p.core.Within(heir.Key, e.Key) {
+					p.core.Quarantine(s.folder, s.Queued, displacedReason)
+					p.drop([]*save{s})
+				}
+			}
+		}
+	}
 	for _, s := range p.of(e) {
 		remove(p.byPlace, spotOf(s.folder, s.place()), s)
 		s.Queued.Op.Place = to

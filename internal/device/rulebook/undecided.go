@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"vouch/internal/device/entry"
 	"vouch/internal/device/ignore"
 	"vouch/internal/device/tree"
 )
@@ -110,6 +111,14 @@ func (b *Book) reviewTurns(r *rulesFile) {
 func (b *Book) IsUndecided(k tree.Key) bool {
 	_, waits := b.undecided[k]
 	return waits
+}
+
+// EndWait runs before sync moves an entry aside and saves it. No rule will match its new name, so one that waits for the rules stays.
+func (b *Book) EndWait(e tree.File) (wasWaiting bool) {
+	if wasWaiting = b.IsUndecided(e.Key); wasWaiting {
+		e.Sharing = entry.Sharing_BY_RULES
+	}
+	return wasWaiting
 }
 
 // IsAboutToJudge is true of one whose rules need no mending. They go by its name, so it must keep that.
