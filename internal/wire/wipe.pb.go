@@ -25,18 +25,19 @@ const (
 
 // Wipe is an order that a revoked device remove its synced files. It goes by the key, since the name may pass to another.
 type Wipe struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Key           []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
-	Device        string                 `protobuf:"bytes,2,opt,name=device,proto3" json:"device,omitempty"`
-	OrderedNs     int64                  `protobuf:"varint,3,opt,name=ordered_ns,json=orderedNs,proto3" json:"ordered_ns,omitempty"` // Zero if there is no such order.
-	Report        *WipeReport            `protobuf:"bytes,4,opt,name=report,proto3" json:"report,omitempty"`                         // The device's latest, if any.
-	ReportedNs    int64                  `protobuf:"varint,5,opt,name=reported_ns,json=reportedNs,proto3" json:"reported_ns,omitempty"`
-	Restored      uint64                 `protobuf:"varint,6,opt,name=restored,proto3" json:"restored,omitempty"`                 // As in Grant. A stored order has it only if it was given by name after a restore.
-	Claim         *Claim                 `protobuf:"bytes,7,opt,name=claim,proto3" json:"claim,omitempty"`                        // Only in a request.
-	IssuedNs      int64                  `protobuf:"varint,9,opt,name=issued_ns,json=issuedNs,proto3" json:"issued_ns,omitempty"` // Only in a gateway's request: when the device's certificate was.
-	Proofs        []*Proof               `protobuf:"bytes,8,rep,name=proofs,proto3" json:"proofs,omitempty"`                      // A reply has that of the claim, if there is an order. The device keeps one for each folder.
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	Key             []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	Device          string                 `protobuf:"bytes,2,opt,name=device,proto3" json:"device,omitempty"`
+	OrderedNs       int64                  `protobuf:"varint,3,opt,name=ordered_ns,json=orderedNs,proto3" json:"ordered_ns,omitempty"` // Zero if there is no such order.
+	Report          *WipeReport            `protobuf:"bytes,4,opt,name=report,proto3" json:"report,omitempty"`                         // The device's latest, if any.
+	ReportedNs      int64                  `protobuf:"varint,5,opt,name=reported_ns,json=reportedNs,proto3" json:"reported_ns,omitempty"`
+	Restored        uint64                 `protobuf:"varint,6,opt,name=restored,proto3" json:"restored,omitempty"`                                       // As in Grant. A stored order has it only if it was given by name after a restore.
+	Claim           *Claim                 `protobuf:"bytes,7,opt,name=claim,proto3" json:"claim,omitempty"`                                              // Only in a request.
+	IssuedNs        int64                  `protobuf:"varint,9,opt,name=issued_ns,json=issuedNs,proto3" json:"issued_ns,omitempty"`                       // Only in a gateway's request: when the device's certificate was.
+	PredatesRestore bool                   `protobuf:"varint,10,opt,name=predates_restore,json=predatesRestore,proto3" json:"predates_restore,omitempty"` // Only in a list: the cluster has gone back since it was given, so the name may have had a later key.
+	Proofs          []*Proof               `protobuf:"bytes,8,rep,name=proofs,proto3" json:"proofs,omitempty"`                                            // A reply has that of the claim, if there is an order. The device keeps one for each folder.
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Wipe) Reset() {
@@ -123,6 +124,13 @@ func (x *Wipe) GetIssuedNs() int64 {
 		return x.IssuedNs
 	}
 	return 0
+}
+
+func (x *Wipe) GetPredatesRestore() bool {
+	if x != nil {
+		return x.PredatesRestore
+	}
+	return false
 }
 
 func (x *Wipe) GetProofs() []*Proof {
@@ -250,7 +258,7 @@ var File_wipe_proto protoreflect.FileDescriptor
 const file_wipe_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"wipe.proto\x12\x05vouch\x1a\ffolder.proto\"\x9e\x02\n" +
+	"wipe.proto\x12\x05vouch\x1a\ffolder.proto\"\xc9\x02\n" +
 	"\x04Wipe\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x16\n" +
 	"\x06device\x18\x02 \x01(\tR\x06device\x12\x1d\n" +
@@ -261,7 +269,9 @@ const file_wipe_proto_rawDesc = "" +
 	"reportedNs\x12\x1a\n" +
 	"\brestored\x18\x06 \x01(\x04R\brestored\x12\"\n" +
 	"\x05claim\x18\a \x01(\v2\f.vouch.ClaimR\x05claim\x12\x1b\n" +
-	"\tissued_ns\x18\t \x01(\x03R\bissuedNs\x12$\n" +
+	"\tissued_ns\x18\t \x01(\x03R\bissuedNs\x12)\n" +
+	"\x10predates_restore\x18\n" +
+	" \x01(\bR\x0fpredatesRestore\x12$\n" +
 	"\x06proofs\x18\b \x03(\v2\f.vouch.ProofR\x06proofs\"r\n" +
 	"\n" +
 	"WipeReport\x12\x12\n" +

@@ -32,6 +32,7 @@ func (m *Wipe) CloneVT() *Wipe {
 	r.Restored = m.Restored
 	r.Claim = m.Claim.CloneVT()
 	r.IssuedNs = m.IssuedNs
+	r.PredatesRestore = m.PredatesRestore
 	if rhs := m.Key; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -153,6 +154,9 @@ func (this *Wipe) EqualVT(that *Wipe) bool {
 	if this.IssuedNs != that.IssuedNs {
 		return false
 	}
+	if this.PredatesRestore != that.PredatesRestore {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -259,6 +263,16 @@ func (m *Wipe) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.PredatesRestore {
+		i--
+		if m.PredatesRestore {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x50
 	}
 	if m.IssuedNs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.IssuedNs))
@@ -472,6 +486,9 @@ func (m *Wipe) SizeVT() (n int) {
 	}
 	if m.IssuedNs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.IssuedNs))
+	}
+	if m.PredatesRestore {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -796,6 +813,26 @@ func (m *Wipe) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PredatesRestore", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.PredatesRestore = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1334,6 +1371,26 @@ func (m *Wipe) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PredatesRestore", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.PredatesRestore = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

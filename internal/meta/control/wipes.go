@@ -19,7 +19,8 @@ func Wipes(r kv.Reader, request *wire.AccessRequest) (_ *wire.Wipes, err error) 
 	defer kv.Catch(&err)
 	list := &wire.Wipes{}
 	kv.Scan(r, wipesKey(request.Device), wipesKey(request.Device).End(), func(key, value []byte) bool {
-		list.All = append(list.All, kv.Decode[wire.Wipe](key, value))
+		order := kv.Decode[wire.Wipe](key, value)
+		order.PredatesRestore, list.All = order.Restored == 0 && loadState(r).Restored != 0, append(list.All, order)
 		return true
 	})
 	return list, nil

@@ -51,7 +51,7 @@ func chooseDevice(user *wire.PartyDetail, was former, stem string) (name string,
 func (f former) awaitsWipe(device *wire.Device) bool {
 	return slices.ContainsFunc(f.wipes, func(w *wire.Wipe) bool {
 		isFor := func(key []byte) bool { return bytes.Equal(key, w.Key) }
-		return control.AwaitsReport(w) && (slices.ContainsFunc(f.keys, isFor) || w.Restored != 0 && isFor(device.LastKey()))
+		return control.AwaitsReport(w) && (slices.ContainsFunc(f.keys, isFor) || !w.PredatesRestore && isFor(device.LastKey()))
 	})
 }
 

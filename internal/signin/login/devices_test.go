@@ -18,8 +18,8 @@ func TestWhichWipesStopALogin(t *testing.T) {
 	}{
 		"its own":                     {own, own, ordered, true},
 		"its own, once it is done":    {own, own, done, false},
-		"of its key before a restore": {other, own, &wire.Wipe{Key: own, OrderedNs: 1, Restored: 1}, true},
-		"an earlier key's, repeated":  {other, own, ordered, false},
+		"of its key before a restore": {other, own, ordered, true},
+		"an earlier key's, repeated":  {other, own, &wire.Wipe{Key: own, OrderedNs: 1, PredatesRestore: true}, false},
 		"a predecessor's":             {other, other, ordered, false},
 	} {
 		user := &wire.PartyDetail{Devices: []*wire.Device{{Name: "laptop", PublicKey: c.listed, Revoked: true}}}
