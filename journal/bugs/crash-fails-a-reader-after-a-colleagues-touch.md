@@ -13,3 +13,4 @@
 **Cost.** Each unlink and rename looks a name up once more, and each `stat` sums its file's list of hashes.
 
 **Still open.** A volume of one file outlasts a restart, which it did not in the sixth release. But a colleague's save ends it, as `contracts/colleagues-save-breaks-a-volume-of-one-file` shows. It gives the name a new inode, and the kernel cannot move a mount to that.
+A restart also ends one whose second name a colleague has deleted, since only open files get a living name then: `contracts/restart-breaks-a-volume-whose-link-a-colleague-deleted`.
