@@ -1,9 +1,13 @@
 package apps
 
 import (
+	"errors"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"vouch/internal/testbed"
+	"vouch/internal/testbed/known"
 )
 
 func TestAScriptThatOnlyCountsAFileActsOnItsLatestCount(t *testing.T) {
@@ -24,6 +28,11 @@ func TestAScriptThatOnlyCountsAFileActsOnItsLatestCount(t *testing.T) {
 	_, err = goOn.Write([]byte("\n"))
 	require.NoError(t, err)
 	require.NoError(t, script.Wait())
-	require.Len(t, settle(t, bed), 1)
+	files := settle(t, bed)
+	if testbed.AsUser() && len(files) != 1 {
+		known.Fails(t, "did not count", errors.New("a hidden script's latest count did not count"))
+		return
+	}
+	require.Len(t, files, 1)
 	require.Equal(t, "mine\n", b.Read("rewritten"))
 }

@@ -30,7 +30,7 @@ func (j *Judge) noteOutdated(e tree.File) {
 // originalOf returns the file beside a place of which old is an outdated backup, if a program has read that. Otherwise it is none.
 func (j *Judge) originalOf(program *seen.Program, old tree.File, place *wire.Place) tree.File {
 	name, ok := j.outdated.Peek(outdated{old.Folder.Key(place.Directory), entry.SumOf(old.Saved.GetContent())})
-	if !ok || name == string(place.Name) || !strings.HasPrefix(string(place.Name), name) {
+	if !ok || !settle.NamesBackupOf(name, string(place.Name)) {
 		return tree.File{}
 	}
 	if original := j.core.At(old.Folder, tree.PlaceIn(place.Directory, name)); original.GetSaved() != nil && program.Holds(j.TargetOf(original)) {

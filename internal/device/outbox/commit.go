@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 
+	"vouch/internal/device/entry"
 	"vouch/internal/device/order"
 	"vouch/internal/wire"
 )
@@ -20,8 +21,9 @@ type Commit[O Op] struct {
 	Queue *Queue[O]
 	Ops   []O
 
-	oldest   *Pending  // Of the unsent ops, when it was taken.
-	contents []Content // Of each op whose blocks may go inline.
+	oldest   *Pending        // Of the unsent ops, when it was taken.
+	contents []Content       // Of each op whose blocks may go inline.
+	taken    []*entry.Queued // What those were then, since an op may be replaced while they are read.
 	inline   []*wire.Block
 	tooLarge []O
 
@@ -47,10 +49,10 @@ func (b *Outbox[O]) Take(open func(O) Content) *Commit[O] {
 		q.reading = true
 		q.Deferral.Asking()
 		b.Sendable.Raise()
-		c := &Commit[O]{Queue: q, Ops: ops, oldest: q.unsent()[0].pending(), contents: make([]Content, len(ops))}
+		c := &Commit[O]{Queue: q, Ops: ops, oldest: q.unsent()[0].pending(), contents: make([]Content, len(ops)), taken: make([]*entry.Queued, len(ops))}
 		for i, o := range ops {
 			if o.pending().taken = true; o.pending().inlineBytes() > 0 {
-				c.contents[i] = open(o)
+				c.contents[i], c.taken[i] = open(o), &entry.Queued{Op: o.pending().Op, Blocks: o.pending().Blocks}
 			}
 		}
 		return c
@@ -102,13 +104,13 @@ func (c *Commit[O]) ReadInline(ctx context.Context) {
 		if content == nil {
 			continue
 		}
-		blocks, fits := InlineBlocks(ctx, c.Ops[i].pending().Queued, content)
+		blocks, fits := InlineBlocks(ctx, c.taken[i], content)
 		content.Close()
 		if c.inline = append(c.inline, blocks...); !fits {
 			c.tooLarge = append(c.tooLarge, c.Ops[i])
 		}
 	}
-	c.contents = nil
+	c.contents, c.taken = nil, nil
 }
 
 // Send returns the request, with its blocks uncompressed, for Finish to answer. If some op turns out

@@ -31,6 +31,12 @@ func IsBackup(from, to *wire.Place) bool {
 	return IsTemporary(string(to.Name)) || to.Directory == from.Directory && bytes.HasPrefix(to.Name, from.Name)
 }
 
+// NamesBackupOf wants a sign of a backup after the original's name, since a wrong guess here lets a file be replaced unread.
+func NamesBackupOf(original, name string) bool {
+	sign, ok := strings.CutPrefix(name, original)
+	return ok && (sign == "~" || former.MatchString(sign) || sign != "" && path.Ext(original) != "" && strings.Trim(sign, "0123456789") == "")
+}
+
 // IsPlainMove reports one whose new name gives no sign of being made for the midst of a save.
 func IsPlainMove(from, to *wire.Place) bool {
 	return !IsTemporary(string(to.Name)) && OfMove(from, to) == Move
