@@ -6,6 +6,6 @@
 
 **Cause.** An outdated backup may be replaced unread, and any name that began with the original's counted as one.
 
-**Fix.** The rest of the name must be `~`, a word such as `bak`, or digits after an extension, as Blender's are.
+**Fix.** The rest of the name must be `~`, a word such as `bak`, or digits, as Blender's are.
 
 **Test.** `issues/backup-names`.

@@ -34,7 +34,7 @@ func IsBackup(from, to *wire.Place) bool {
 // NamesBackupOf wants a sign of a backup after the original's name, since a wrong guess here lets a file be replaced unread.
 func NamesBackupOf(original, name string) bool {
 	sign, ok := strings.CutPrefix(name, original)
-	return ok && (sign == "~" || former.MatchString(sign) || sign != "" && path.Ext(original) != "" && strings.Trim(sign, "0123456789") == "")
+	return ok && (sign == "~" || former.MatchString(sign) || sign != "" && strings.Trim(sign, "0123456789") == "")
 }
 
 // IsPlainMove reports one whose new name gives no sign of being made for the midst of a save.
