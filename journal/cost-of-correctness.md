@@ -53,3 +53,11 @@ By `vouch-sim bench pair many large`, three runs each in turn, on a quiet machin
 | 1 GiB, first write to readable, s | 5.45, 1.75, 1.73 | 1.73, 1.67, 1.66 |
 
 By the medians a lone save takes 6% longer, many small files 7% longer, and all use 3% more processor time. The first 1 GiB run was also its machine's first large write.
+
+A later sitting, with the fixes of restores, busy files, room and the audit as well, found no further cost:
+
+| Work | `5bf5791d` | `740625aa` |
+|---|---|---|
+| 16 KiB save, 2 devices, p50 / p99 ms | 9.4 / 14.0, 10.0 / 16.7, 10.5 / 18.3 | 10.6 / 14.3, 10.8 / 15.0, 10.6 / 15.9 |
+| 10,000 files of 4 KiB, s | 12.6, 12.6, 12.8 | 13.5, 14.0, 13.4 |
+| 1 GiB, first write to readable, s | 5.33, 3.71, 1.61 | 1.53, 1.72, 1.61 |
