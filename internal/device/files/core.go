@@ -38,6 +38,7 @@ import (
 	"vouch/internal/device/restores"
 	"vouch/internal/device/rounds"
 	"vouch/internal/device/rulebook"
+	"vouch/internal/device/sending"
 	"vouch/internal/device/space"
 	"vouch/internal/device/status"
 	"vouch/internal/device/stopped"
@@ -55,7 +56,6 @@ type Core struct {
 
 	cfg        Config
 	opened     time.Time
-	random     io.Reader
 	index      *index.Index
 	store      *content.Store
 	quarantine *quarantine.Store
@@ -81,7 +81,7 @@ type Core struct {
 	background sync.WaitGroup
 	connected  atomic.Bool
 	unsettled  signal // Asks for a round.
-	reports    reports
+	reports    sending.Reports
 
 	mu      sync.Mutex
 	closed  bool
@@ -104,15 +104,14 @@ type Core struct {
 
 // Open recovers what was in flight and starts the background work. It needs no network.
 func Open(cfg Config) (*Core, error) {
-	c := &Core{folders: folders{byID: map[uint64]*folder{}}, cfg: cfg.withDefaults(), programs: newPrograms()}
-	c.random = &lockedReader{source: c.cfg.Random}
+	c := &Core{folders: folders{byID: map[uint64]*folder{}}, cfg: cfg.WithDefaults(), programs: newPrograms()}
 	c.ctx, c.stop = context.WithCancel(context.Background())
 	c.ledger, c.nodes = newLedger(), newNodes(cfg.FirstNumber)
 	c.outgoing, c.inbox, c.unsettled = newOutgoing(), c.newInbox(), newSignal()
 	c.health, c.copies = newHealth(), database.NewCopies[Process]()
 	c.supply = c.newSupply()
 	c.watchers = watch.NewTeller(forWatch{view{c}}, cfg.Device, c.cfg.User)
-	c.quarantine = quarantine.New(cfg.Disk, c.cfg.Clock, c.random)
+	c.quarantine = quarantine.New(cfg.Disk, c.cfg.Clock, c.cfg.Random)
 	c.quarantine.RemoveUnfinished()
 
 	var condition index.Condition
@@ -128,7 +127,7 @@ func Open(cfg Config) (*Core, error) {
 	orphanage, journalIsBehind := rebuild.LoadOrphanage(cfg.Disk), false
 	doubtful := condition != index.Sound || c.index.Get(doubtTable.key()) != nil
 	c.store, recovered, err = content.Open(content.Config{
-		Disk: cfg.Disk, Memory: cfg.Memory, Buffers: cfg.Buffers, Quarantine: c.quarantine, Random: c.random, Descriptors: cfg.Descriptors / 2,
+		Disk: cfg.Disk, Memory: cfg.Memory, Buffers: cfg.Buffers, Quarantine: c.quarantine, Random: c.cfg.Random, Descriptors: cfg.Descriptors / 2,
 		Fetch: c.supply.Fetch, FetchPart: c.supply.FetchPart, Admit: c.admitSave, Damaged: c.noteDamage, Hashed: c.noteHashed, Untidy: c.unsettled.raise,
 		BodiesMissing: anchored.Found == "", Reached: anchored.Found.Order(), IndexIsBehind: doubtful,
 		Harmed: func(behind bool) func() error {
@@ -252,7 +251,7 @@ func (c *Core) now() int64 { return c.cfg.Clock().UnixNano() }
 
 func (c *Core) draw(size int) []byte {
 	data := make([]byte, size)
-	if _, err := io.ReadFull(c.random, data); err != nil {
+	if _, err := io.ReadFull(c.cfg.Random, data); err != nil {
 		panic(fmt.Sprintf("files: no randomness: %v", err))
 	}
 	return data
@@ -262,17 +261,6 @@ func (c *Core) newOpID() []byte { return c.draw(wire.IDSize) }
 
 // newID draws a file id. Those up to the root's are reserved.
 func (c *Core) newID() uint64 { return binary.BigEndian.Uint64(c.draw(8)) | 2 }
-
-type lockedReader struct {
-	mu     sync.Mutex
-	source io.Reader
-}
-
-func (r *lockedReader) Read(p []byte) (int, error) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	return r.source.Read(p)
-}
 
 // signal wakes one goroutine, now or when it next listens.
 type signal chan struct{}

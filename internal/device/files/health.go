@@ -4,12 +4,10 @@ import (
 	"errors"
 	"maps"
 	"slices"
-	"sync"
 	"time"
 
 	"vouch/internal/device/content"
 	"vouch/internal/device/incident"
-	"vouch/internal/device/outbox"
 	"vouch/internal/device/report"
 	"vouch/internal/device/verdict"
 	"vouch/internal/wire"
@@ -47,49 +45,21 @@ func newHealth() health {
 	}
 }
 
-// reports holds what the content store says. It may call with the core locked, so these have a lock of their own.
-type reports struct {
-	mu     sync.Mutex
-	damage []content.Damage
-	hashed []hashedBlock
-}
-
-type hashedBlock struct {
-	outbox.Block
-	draft *content.Draft
-}
-
 func (c *Core) noteDamage(damage content.Damage) {
-	c.reports.mu.Lock()
-	defer c.reports.mu.Unlock()
-	c.reports.damage = append(c.reports.damage, damage)
+	c.reports.AddDamage(damage)
 	c.attend.raise()
 }
 
 func (c *Core) noteHashed(draft *content.Draft, block int, hash wire.Hash) {
 	if c.connected.Load() {
-		c.reports.mu.Lock()
-		defer c.reports.mu.Unlock()
-		c.reports.hashed = append(c.reports.hashed, hashedBlock{outbox.Block{Index: block, Hash: hash, Size: wire.BlockSize}, draft})
+		c.reports.AddHashed(draft, block, hash)
 		c.outbox.Uploadable.Raise()
 	}
 }
 
-func (r *reports) takeHashed() (block hashedBlock, ok bool) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	if ok = len(r.hashed) > 0; ok {
-		block, r.hashed = r.hashed[0], r.hashed[1:]
-	}
-	return block, ok
-}
-
 // hearDamage takes in the content store's reports.
 func (c *Core) hearDamage() {
-	c.reports.mu.Lock()
-	reported := c.reports.damage
-	c.reports.damage = nil
-	c.reports.mu.Unlock()
+	reported := c.reports.TakeDamage()
 	for f, met := range c.unrepaired {
 		if !f.Rebuilding {
 			reported = slices.AppendSeq(reported, maps.Values(met))

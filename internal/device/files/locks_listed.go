@@ -1,7 +1,6 @@
 package files
 
 import (
-	"context"
 	"errors"
 	"slices"
 	"syscall"
@@ -11,12 +10,6 @@ import (
 )
 
 // A file that its folder lists takes its lock when it is opened for writing.
-
-// Locker takes the locks of listed files, as a locks.Keeper does.
-type Locker interface {
-	Open(context.Context, locks.File) (opened func(), _ error)
-	Opened(locks.File)
-}
 
 // lockToOpen takes the lock of a listed file that is about to be opened, and opened must follow the open. The core is not locked.
 func (c *Core) lockToOpen(number Node, flags int) (opened func(), _ error) {

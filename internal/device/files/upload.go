@@ -84,8 +84,8 @@ func (c *Core) takeUpload() *outbox.Upload {
 func (c *Core) mayLeave(o *op) bool { return o.State != outbox.Gone && !c.awaitsCatchUp(o.key()) }
 
 // mayLeaveEarly is mayLeave for a block of a node's draft, or of the save that this has become.
-func (c *Core) mayLeaveEarly(n *node, k key, block hashedBlock) bool {
-	if n.work != nil && n.work.draft == block.draft {
+func (c *Core) mayLeaveEarly(n *node, k key, block sending.Hashed) bool {
+	if n.work != nil && n.work.draft == block.Draft {
 		return c.intent.MayLeaveEarly(n) && !c.awaitsCatchUp(c.entryOf(n).key)
 	}
 	return slices.ContainsFunc(c.queued[k], func(o *op) bool { return block.IsIn(o.Op.Content) && c.mayLeave(o) })
@@ -127,16 +127,16 @@ func (c *Core) passTurn(gone, next *op) {
 // takeEarlyUpload offers a full block of a draft. No revision names it until the draft is sealed.
 func (c *Core) takeEarlyUpload() *outbox.Upload {
 	for {
-		hashed, ok := c.reports.takeHashed()
+		hashed, ok := c.reports.TakeHashed()
 		if !ok {
 			return nil
 		}
 		for n := range c.working {
-			if n.work.draft == hashed.draft && n.folder.queue.MayUploadEarly() && c.entryOf(n) != nil {
+			if n.work.draft == hashed.Draft && n.folder.queue.MayUploadEarly() && c.entryOf(n) != nil {
 				k := c.entryOf(n).key
 				read := func(ctx context.Context, block outbox.Block) ([]byte, error) {
 					c.space.NoteSent() // Its turn has come, so an earlier block has left.
-					return hashed.draft.ReadBlock(ctx, block.Index, block.Hash)
+					return hashed.Draft.ReadBlock(ctx, block.Index, block.Hash)
 				}
 				next := &outbox.Upload{
 					Folder: n.folder.Id, ID: n.work.Id, Blocks: []outbox.Block{hashed.Block}, Read: read, Recycle: content.Recycle,

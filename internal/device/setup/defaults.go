@@ -1,15 +1,18 @@
-package files
+package setup
 
 import (
 	"crypto/rand"
+	"io"
 	"log/slog"
+	"sync"
 	"time"
 
 	"vouch/internal/device/vfs"
 	"vouch/internal/wire"
 )
 
-func (cfg Config) withDefaults() Config {
+// WithDefaults fills in what is optional. Its Random may be read concurrently.
+func (cfg Config) WithDefaults() Config {
 	if cfg.Processes == nil {
 		cfg.Processes = vfs.Nobody
 	}
@@ -34,6 +37,7 @@ func (cfg Config) withDefaults() Config {
 	if cfg.Random == nil {
 		cfg.Random = rand.Reader
 	}
+	cfg.Random = &lockedReader{source: cfg.Random}
 	if cfg.Logger == nil {
 		cfg.Logger = slog.New(slog.DiscardHandler)
 	}
@@ -48,3 +52,14 @@ func (nobody) Learned(uint64, *wire.Revision) {}
 func (nobody) Snapshotted(uint64, *wire.Cursor) {}
 
 func (nobody) Shown(uint64, *wire.Revision) {}
+
+type lockedReader struct {
+	mu     sync.Mutex
+	source io.Reader
+}
+
+func (r *lockedReader) Read(p []byte) (int, error) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.source.Read(p)
+}
