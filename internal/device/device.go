@@ -11,7 +11,7 @@
 //	restrictions   recent removals, freezes and revocations, for servers that go back
 //	wipe           an administrator's order to remove the synced files
 //	device.lock    held by the running device
-//	device.sock    where commands reach it
+//	device.sock    where commands reach it, unless it started on a full disk
 package device
 
 import (
@@ -218,7 +218,8 @@ func (d *Device) openCore(cfg Config) (err error) {
 	coreConfig := files.Config{
 		Disk: cfg.Disk, Remote: d.syncer, Device: d.Name(), Processes: cfg.Processes, Observer: cfg.Observer, Locker: d.locks, Downloads: d.downloads,
 		Clock: d.clock, Contact: d.syncer.LastContact, User: d.syncer.User, Random: cfg.Random, Logger: d.log, Budget: int64(d.settings.DiskBudget.Bytes),
-		Descriptors: int(min(descriptors.Cur, math.MaxInt32)), QueueMemory: heap.Available() / 3, // The collector may double it.
+		Descriptors: int(min(descriptors.Cur, math.MaxInt32)) / 2, // The table of processes has the other half.
+		QueueMemory: heap.Available() / 3,                         // The collector may double it.
 	}
 	if d.state != "" {
 		o, _ := loadOwner(d.state)
@@ -254,7 +255,7 @@ func (d *Device) listen() (net.Listener, error) {
 	listener, err := local.Listen(d.state)
 	switch {
 	case errors.Is(err, syscall.ENOSPC):
-		d.log.Warn("cannot take commands until the disk has room", "error", err)
+		d.log.Warn("commands from other containers cannot reach the device until its disk has room", "error", err)
 	case err != nil:
 		return nil, fmt.Errorf("listen for commands: %w", err)
 	default:
@@ -266,6 +267,13 @@ func (d *Device) listen() (net.Listener, error) {
 func (d *Device) startServing(listener net.Listener) {
 	ctx, cancel := context.WithCancel(context.Background())
 	var workers sync.WaitGroup
+	if listener == nil && d.state != "" {
+		workers.Go(func() {
+			if err := local.ServeFromMemory(ctx, d.state, d.calls()); err != nil {
+				d.log.Warn("cannot take commands until the disk has room", "error", err)
+			}
+		})
+	}
 	workers.Go(func() {
 		for listener == nil && clock.Sleep(ctx, time.Second) {
 			listener, _ = local.Listen(d.state)

@@ -44,7 +44,7 @@ type Config struct {
 	Awaited     tree.Table // folder, serial → awaited, as JSON
 	Processes   vfs.Processes
 	Boot        uint64 // Differs after each start of the machine.
-	Descriptors int    // How many the client may have, if that is known.
+	Descriptors int    // How many the core may have, if that is known.
 	Stopwatch   clock.Clock
 	History     func(context.Context, *wire.HistoryRequest) (*wire.HistoryReply, error)
 	Block       func(context.Context, *wire.GetBlockRequest) (*wire.Block, error)

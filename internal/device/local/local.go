@@ -60,7 +60,13 @@ type Watcher struct {
 
 // Do makes the call on the device that runs in state.
 func (c Call[Request, Reply]) Do(ctx context.Context, state string, request Request, watcher Watcher) (reply Reply, err error) {
-	conn, err := atSocket(state, func(address string) (net.Conn, error) { return new(net.Dialer).DialContext(ctx, "unix", address) })
+	dial := func(address string) (net.Conn, error) { return new(net.Dialer).DialContext(ctx, "unix", address) }
+	conn, err := atSocket(state, dial)
+	if errors.Is(err, fs.ErrNotExist) {
+		if dir, absent := memoryOf(state); absent == nil {
+			conn, err = atSocket(dir, dial)
+		}
+	}
 	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.ECONNREFUSED) {
 		return reply, ErrNotRunning
 	} else if err != nil {

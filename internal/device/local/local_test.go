@@ -104,3 +104,21 @@ func TestACallerMayWaitLongButNotStaySilent(t *testing.T) {
 		})
 	}
 }
+
+func TestCommandsGoOnlyToMemoryThatIsPrivate(t *testing.T) {
+	state, mux := t.TempDir(), Mux{}
+	echo.Handle(mux, func(context.Context, string, *Stream) ([]string, error) { return nil, nil })
+	call := func() error { _, err := echo.Do(t.Context(), state, "", Watcher{}); return err }
+	ctx, cancel := context.WithCancel(t.Context())
+	done := make(chan error, 1)
+	go func() { done <- ServeFromMemory(ctx, state, mux) }()
+	require.Eventually(t, func() bool { return call() == nil }, time.Minute, time.Millisecond)
+	dir, err := memoryOf(state)
+	require.NoError(t, err)
+	require.NoError(t, os.Chmod(dir, 0o777))
+	require.ErrorIs(t, call(), ErrNotRunning)
+	require.ErrorContains(t, ServeFromMemory(ctx, state, mux), "not private")
+	cancel()
+	require.NoError(t, <-done)
+	require.NoDirExists(t, dir)
+}

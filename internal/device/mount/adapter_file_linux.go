@@ -56,6 +56,11 @@ func (a *adapter) opened(out *fuse.OpenOut, flags uint32, handle vfs.Handle, unt
 func (a *adapter) Create(_ <-chan struct{}, in *fuse.CreateIn, name string, out *fuse.CreateOut) fuse.Status {
 	defer a.notices.changed(in.NodeId, name)
 	opener := a.processes.Owner(in.Pid)
+	opened, ok := a.processes.Admit(opener)
+	if !ok {
+		return status(unix.ENFILE)
+	}
+	defer opened()
 	attr, handle, err := a.core.Create(opener, nodeOf(in.NodeId), name, int(in.Flags)&openFlags, permissions(in.Mode))
 	a.opened(&out.OpenOut, in.Flags, handle, err == nil && a.untraced.opens(opener, in.Pid, handle))
 	if err == nil {
@@ -76,6 +81,13 @@ func (a *adapter) Open(_ <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut) fu
 		a.core.AllowReopening(nodeOf(in.NodeId))
 	}
 	opener := a.processes.Owner(in.Pid)
+	if in.Flags&unix.O_ACCMODE != unix.O_RDONLY {
+		opened, ok := a.processes.Admit(opener)
+		if !ok {
+			return status(unix.ENFILE)
+		}
+		defer opened()
+	}
 	handle, err := a.core.OpenFile(opener, nodeOf(in.NodeId), int(in.Flags)&openFlags)
 	a.opened(out, in.Flags, handle, err == nil && a.untraced.opens(opener, in.Pid, handle))
 	if err == nil {

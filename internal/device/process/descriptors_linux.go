@@ -2,14 +2,42 @@ package process
 
 import (
 	"errors"
+	"math"
 
 	"golang.org/x/sys/unix"
+
+	"vouch/internal/device/vfs"
 )
 
 // Programs can use up the client's descriptors by keeping files open. The table
 // keeps some of its own, so that it can still see who calls. It is locked in all of this.
 
-const spareDescriptors = 8
+const (
+	spareDescriptors = 8
+	ownDescriptors   = 48 // What a client has with no program calling, and more.
+)
+
+// shareOfDescriptors is how many of the client's its watches may have. The other half is for its files and connections.
+func shareOfDescriptors() int {
+	limit := unix.Rlimit{Cur: math.MaxInt32}
+	_ = unix.Getrlimit(unix.RLIMIT_NOFILE, &limit) // It only fails for a bad argument.
+	return max(spareDescriptors, int(min(limit.Cur, math.MaxInt32)/2)-ownDescriptors)
+}
+
+// Admit keeps a place for a process's watch while it opens a file to write, if there is one. Nothing that it wrote could be sent otherwise. It locks the table.
+func (t *Table) Admit(p vfs.Process) (opened func(), ok bool) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	w := t.watch(p)
+	if len(t.known) > t.room {
+		t.recent.Purge()
+	}
+	if len(t.known) > t.room && w.references == 1 {
+		w.release()
+		return nil, false
+	}
+	return w.Close, true
+}
 
 // open gives up a spare, or something that is only remembered, if there is no descriptor left.
 func (t *Table) open(try func() (int, error)) (int, error) {

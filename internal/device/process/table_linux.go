@@ -39,6 +39,7 @@ type Table struct {
 	known        map[vfs.Process]*watch
 	recent       *simplelru.LRU[*watch, struct{}] // Each holds a reference.
 	spares       []int
+	room         int        // For known.
 	line         [1024]byte // Room for one of /proc's.
 	otherCallers otherCallers
 	exits        exits
@@ -50,9 +51,11 @@ type Table struct {
 // NewTable returns a Table that watches nothing yet.
 func NewTable() *Table {
 	t := &Table{forgets: !pidfdsKeepStatus(), known: map[vfs.Process]*watch{}}
-	t.stats, _ = simplelru.NewLRU(remembered, func(_ procFile, fd int) { t.close(fd) })
+	t.room = shareOfDescriptors()
+	kept := min(remembered, max(1, t.room/8))
+	t.stats, _ = simplelru.NewLRU(kept, func(_ procFile, fd int) { t.close(fd) })
 	t.owners, _ = simplelru.NewLRU[uint32, vfs.Process](16*remembered, nil)
-	t.recent, _ = simplelru.NewLRU(remembered, func(w *watch, _ struct{}) { w.release() })
+	t.recent, _ = simplelru.NewLRU(kept, func(w *watch, _ struct{}) { w.release() })
 	t.listenForExits()
 	return t
 }

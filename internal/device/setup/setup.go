@@ -48,7 +48,7 @@ type Config struct {
 	Budget int64
 	// QueueMemory, if positive, is the most that unsent changes may take. No save begins past it.
 	QueueMemory int64
-	// Descriptors, if positive, is how many the process may have. Files that programs hold open keep half at most.
+	// Descriptors, if positive, is how many the core may have. Files that programs hold open keep half at most.
 	Descriptors int
 }
 
