@@ -134,6 +134,30 @@ func TestARepeatedDropKeepsWhatARepeatedRewindCouldNotBringBack(t *testing.T) {
 	require.Contains(t, said, "history is kept")
 }
 
+func TestARepeatedRewindLeavesTheFileThatTheFirstLeft(t *testing.T) {
+	t.Parallel()
+	bed, archive := testbed.Start(t, 1), t.TempDir()
+	ana := bed.Device(1)
+	ana.Write("film", "good")
+	ana.Write("locked", "old")
+	ana.Wait()
+	before := time.Now()
+	ana.Write("film", "spoilt")
+	ana.Write("locked", "in use")
+	ana.Wait()
+	take(bed, archive)
+	ana.Run("lock", ana.Path("locked")).OK()
+	bed.Shutdown(ana.Name)
+	rewindAsAdministrator(t, bed, before)
+
+	beginRestore(t, bed, archive)
+	bed.RunAdmin("restore", "load", archive).OK()
+	openRestored(t, bed, ana)
+	require.Equal(t, "good", ana.Read("film"))
+	require.Equal(t, "in use", ana.Read("locked"))
+	require.Len(t, ana.History("locked"), 2)
+}
+
 func TestARepeatedPurgeLeavesAFileThatWasSavedSinceAndNamesIt(t *testing.T) {
 	t.Parallel()
 	bed := testbed.Start(t, 1)
