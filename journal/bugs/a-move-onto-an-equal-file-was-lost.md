@@ -6,5 +6,8 @@
 - **Fix:** as the original is deleted, such a copy is sent as a save, and the deletion waits for that. It brings back a file that was deleted, and is a conflict copy of one that was edited.
 - **Wrong first try:** making it a new file, as within one folder. That cut its history, undid a colleague's move, and made a conflict copy of their edit.
 - **Cost:** one op for each such file, and no upload.
-- **Open:** the servers take the save for a touch, so a deletion that reaches them later still beats it. History keeps the file. They need a rule for that. Nor is it sent after `rsync`, or if this device had also made the duplicate, whose old record then stands: `issues/moves-onto-equal-files`.
-- **Test:** `TestAMoveOntoAnEqualFileOutlastsThatOnesDeletion`, which is marked for that order.
+- **That left three routes:** the servers took the save for a touch, which a later deletion beats. `rsync` skips an equal file and removes its source unread. A second `cp` met the record of the first, which had arrived.
+- **Their fix:** a write of a move's copy says so, and gets a new content id even over equal bytes, as a merge does. A copy that is made again renews its record. The equal file at `rsync`'s destination counts as the copy.
+- **Weighed:** sending the save with no parent, which merges with no new rule on the servers. The mover's own queued deletion of the copy would then be dropped too. Counting it as a move needs `saved_after`, which half of a replacement lacks.
+- **Not a move:** `cp -n` or `cp -u`, which neither reads nor writes, and then `rm`. Nothing tells that from two people who each delete one duplicate. History keeps the file.
+- **Tests:** `moving_equal_test.go`, `issues/moves-onto-equal-files`.

@@ -9,7 +9,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"vouch/internal/device/files"
-	"vouch/internal/testbed/known"
 	"vouch/internal/wire"
 )
 
@@ -40,16 +39,46 @@ func TestAMoveOntoAnEqualFileOutlastsThatOnesDeletion(t *testing.T) {
 					s.meta.Commit(archiveID, "b", &wire.Op{Id: []byte("a stale deletion"), Verb: wire.Op_DELETE, File: duplicate.File, Parent: duplicate.Shown.Id, Place: duplicate.Shown.Place})
 					m.connectToBoth(wire.Permission_WRITE)
 					settle(m.member, colleague)
-					if text, err := m.tryRead("../archive/a1"); deletesFirst {
-						require.Equal(t, "1", text)
-					} else {
-						known.Fails(t, "no such file", err)
-					}
+					require.Equal(t, "1", m.read("../archive/a1"))
 					require.NotContains(t, colleague.tree(), "job/a1")
 					require.NoError(t, m.Audit())
 				})
 			})
 		}
+	}
+}
+
+func TestAMoveOntoAnEqualFileStopsNoEditNorItsMoversOwnDeletion(t *testing.T) {
+	for _, next := range []string{"a colleague's edit", "its mover's deletion"} {
+		t.Run(next, func(t *testing.T) {
+			inBubble(t, func(t *testing.T, s *servers) {
+				m, colleague := s.moverOf("a1")
+				m.archiveIsOpen.Store(true)
+				m.write("../archive/a1", "1")
+				m.wait()
+				duplicate, err := m.Inspect("archive/a1")
+				require.NoError(t, err)
+				m.disconnect()
+				mv := m.as(newEditor())
+				mv.write("../archive/a1", mv.read("job/a1"))
+				mv.unlinkName("job/a1")
+				if time.Sleep(time.Second); next == "its mover's deletion" {
+					mv.unlinkName("../archive/a1")
+				}
+				m.connectToBoth(wire.Permission_WRITE)
+				settle(m.member, colleague)
+				if next == "its mover's deletion" {
+					_, err := m.tryRead("../archive/a1")
+					require.ErrorIs(t, err, syscall.ENOENT)
+					return
+				}
+				outcomes, _ := s.meta.Commit(archiveID, "b", &wire.Op{
+					Id: []byte("a stale emptying"), Verb: wire.Op_WRITE, File: duplicate.File, Parent: duplicate.Shown.Id, Place: duplicate.Shown.Place,
+					Attributes: duplicate.Shown.Attributes, Content: new(wire.Content),
+				})
+				require.Equal(t, wire.Outcome_APPLIED, outcomes[0].Result)
+			})
+		})
 	}
 }
 

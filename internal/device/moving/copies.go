@@ -3,6 +3,7 @@ package moving
 import (
 	"bytes"
 	"cmp"
+	"slices"
 
 	"github.com/zeebo/xxh3"
 
@@ -91,11 +92,14 @@ func (m Moves) versionOf(e tree.File) version {
 }
 
 // Saved runs before a save is queued, so that a copy leaves with what it carries.
-func (m Moves) Saved(e tree.File) {
+func (m Moves) Saved(e tree.File) { m.noteContent(e, true) }
+
+// noteContent looks for a file's original if it has just been saved, which may have changed nothing, or has yet to leave.
+func (m Moves) noteContent(e tree.File, isSaved bool) {
 	if m.isIdle() || !e.Exists() || e.IsDir() {
 		return
 	}
-	if e.Unsent != nil || e.Draft != nil || e.AttributesUnsent || m.ops(e.Key).LastSave != 0 {
+	if isSaved || e.Unsent != nil || e.Draft != nil || e.AttributesUnsent || m.ops(e.Key).LastSave != 0 {
 		m.tieToReads(e)
 	}
 	m.update(e.Key, func(k tree.Key, r *record) bool {
@@ -146,8 +150,8 @@ func (m Moves) isBetter(original, copied tree.File, r record) bool {
 		return false
 	case !old.Copied.mayEqual(r.Copied):
 		return r.BeganNs > old.BeganNs
-	case m.keyOf(old) == copied.Key:
-		return false
+	case m.keyOf(old) == copied.Key: // It may have been copied there again, which the servers have yet to hear.
+		return !old.IsUnsent && !old.Link.ByRename && r.BeganNs > old.Link.ArrivedNs && r.Copied.isComparable(m.versionOf(copied))
 	case old.IsUnsure:
 		return r.Copied.isComparable(m.versionOf(copied)) || r.BeganNs > old.BeganNs
 	default:
@@ -273,6 +277,14 @@ func (m Moves) passOn(e tree.File, next record) {
 			r.IsCarried = true
 		}
 		return true
+	})
+}
+
+// IsCopy reports a file that may become the only copy of one in another folder.
+func (m Moves) IsCopy(k tree.Key) bool {
+	return !m.isIdle() && slices.ContainsFunc(m.originalsOf(k), func(original tree.Key) bool {
+		r, _, _ := m.recorded(original)
+		return !r.IsEnded
 	})
 }
 

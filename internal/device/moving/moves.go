@@ -207,7 +207,7 @@ func (m Moves) Changed(e tree.File) {
 	}
 	ops := m.ops(e.Key)
 	m.upgrade()
-	m.Saved(e) // Its draft may have been held, or its hashes found.
+	m.noteContent(e, false) // Its draft may have been held, or its hashes found.
 	m.follow(e)
 	m.wake(e.Key)
 	switch {

@@ -58,7 +58,7 @@ func (p *planner) spareOriginals() {
 	}
 	for _, op := range p.tree.Queued {
 		switch {
-		case op.Kind == wire.Kind_DIRECTORY || op.Moved || p.tree.Absent[op.File]:
+		case op.Kind == wire.Kind_DIRECTORY || op.Moved && op.Verb == wire.Op_DELETE || p.tree.Absent[op.File]:
 		case op.Verb == wire.Op_WRITE:
 			p.Replaced = append(p.Replaced, op.Place)
 		case op.Verb == wire.Op_DELETE && p.tree.Directory(op.File) != nil && spares(op.Place):

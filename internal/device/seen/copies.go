@@ -122,6 +122,14 @@ func (p *Program) GivenIn(ending string) (names []string) {
 	return names
 }
 
+// Mirror returns where p copies to, if it is one that leaves out what is there already.
+func (p *Program) Mirror() string {
+	if !p.info.Compares {
+		return ""
+	}
+	return p.operands().To
+}
+
 // MoveByCopy has p know a copy that it has made just as it knew the original.
 func (p *Program) MoveByCopy(from, to Target) {
 	if r, knows := p.own(from); knows {

@@ -55,6 +55,12 @@ func (w *writer) merge(op *wire.Op, survivor *wire.Revision) *wire.Memo {
 	next.ContentId = derivedID(op, next.File)
 	memo := w.addDerived(op, survivor, next)
 	memo.Result, memo.Basis = wire.Outcome_MERGED, op.Id
+	w.noteEqual(before, survivor, next)
+	return memo
+}
+
+// noteEqual runs once next has given the survivor's bytes a new content id. before is the node as it was.
+func (w *writer) noteEqual(before *wire.TreeNode, survivor, next *wire.Revision) {
 	if _, node := w.node(next.File); node.MergedBy == "" {
 		node.EqualSince, node.EqualTo = cmp.Or(before.EqualSince, next.Seq), before.EqualTo
 		if before.EqualSince == 0 {
@@ -62,7 +68,6 @@ func (w *writer) merge(op *wire.Op, survivor *wire.Revision) *wire.Memo {
 		}
 		kv.Save(w.tx, w.nodeKey(next.File), node)
 	}
-	return memo
 }
 
 // missedOnlyMerges reports whether a stale op's author had the bytes that the file holds, and has held since.

@@ -146,7 +146,12 @@ func (w *writer) write(op *wire.Op, s subject) (*wire.Memo, error) {
 		w.op = op.CloneVT()
 		w.op.Doubt = doubt.With(op.Doubt, crowdedOut)
 	}
-	if putsBack := w.format >= formats.PutBack && op.Origin.GetContent() != 0; holds(s.head, op) && !putsBack {
+	switch putsBack := w.format >= formats.PutBack && op.Origin.GetContent() != 0; {
+	case !holds(s.head, op) || putsBack:
+	case op.Moved && w.format >= formats.MovedMarks: // It may now be the only copy, so it beats a deletion as a merge does.
+		_, before := w.node(s.file)
+		defer w.noteEqual(before, s.head, next)
+	default:
 		next.ContentId = s.head.ContentId // A touch must not turn others' edits into conflicts.
 	}
 	return w.noteHad(w.add(s.head, next), op.Attributes, next.Attributes), nil

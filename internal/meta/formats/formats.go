@@ -55,7 +55,7 @@ const (
 	BoundedPurges = 7 // A repeated purge leaves a file that has changed since it was looked at.
 	LockTrails    = 7 // Each lock remembers the names that it has left.
 	MarkedLinks   = 7 // A symbolic link can have a mark of doubt.
-	MovedMarks    = 7 // A revision says that it ends a move to another folder.
+	MovedMarks    = 7 // A revision says that it ends a move to another folder, and no deletion beats a move onto an equal file.
 	PlacesSeen    = 7 // A deletion that names a former place is dropped, whoever moved the file.
 	Implicated    = 7 // Damage says whether the device was ever stopped for it.
 	CrowdedXattrs = 7 // Extended attributes that cannot be merged mark their revision.
