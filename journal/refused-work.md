@@ -46,12 +46,4 @@ Each run is `audit local -for 90s -pace 300ms` on `94790066`, at a load of 140 t
 | 9806, 9817 | Passed |
 | 9830 to 9833, 9844, 9845 | Not played |
 
-## Checks that had been eased before it
-
-| Check | Now |
-|---|---|
-| `TestRandomChangesConverge` let one blind write excuse its author's marks on any file | Only on a file that holds what was written blindly |
-| The campaign drops every "replaced a save" problem | That is no easing. A problem there only ever excuses a loss, as told, so dropping it is stricter |
-| The hung block server's test could measure no connection | It must measure one |
-| `TestNoHalfFileReplacesAGoodOneInSilence` takes "good or marked" in every row | Not done |
-| `test/network` and `test/specimens` run alone | They still do, since [the first fails when starved](bugs/starved-servers-kept-dialling.md) |
+The checks that had been eased before it have [an entry of their own](eased-tests.md).

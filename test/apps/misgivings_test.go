@@ -7,10 +7,11 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"vouch/internal/device/process"
 	"vouch/internal/testbed"
+	"vouch/internal/testbed/known"
 )
 
 // lateEndings each leave half a file in $f, which was goodText, in a way that may be told only late or not for sure.
@@ -22,12 +23,12 @@ var lateEndings = map[string]string{
 	"a filter before a sponge":    `sh -c 'echo half; sleep 0.2; exit 18' | cat | ` + sponge,
 	"a quick failure":             laid(`perl -e 'print "half"; exit 1'`, sponge),
 	"a quick failure at a prompt": `set -m; ` + laid(`perl -e 'print "half"; exit 1'`, sponge),
-	"killed as it pipes":          `sh -c 'echo half; sleep 0.2; kill -9 $$' | cat >$f`,
-	"make into a filter":          `printf 'a:\n\t@echo half; sleep 0.2; kill -9 $$$$' >$OUTSIDE/rules; make -sf $OUTSIDE/rules | cat >$f`,
+	"killed as it pipes":          opened(`exec sh -c 'echo half; sleep 0.2; kill -9 $$'`),
+	"make into a filter":          `printf 'a:\n\t@echo half; sleep 0.2; kill -9 $$$$' >$OUTSIDE/rules; ` + opened(`exec make -sf $OUTSIDE/rules`),
 	"a script's own pipeline":     `bash -c '` + laid(`perl -e "print 1; die"`, "sort") + `; echo end' >$f`,
 	"a script's own step":         `bash -c 'perl -e "print 1; die"; echo end' >$f`,
-	"a quick step in a loop":      `for i in 1; do sleep 0.2; sh -c 'echo half; kill -9 $$'; echo end; done | cat >$f`,
-	"a step inside its producer":  `bash -c 'perl -e "print 1; sleep 1; die" | cat' | cat >$f`,
+	"a quick step in a loop":      opened(`for i in 1; do sleep 0.2; sh -c 'echo half; kill -9 $$'; echo end; done`),
+	"a step inside its producer":  opened(`exec bash -c 'perl -e "print 1; sleep 1; die" | cat'`),
 }
 
 // Without the process connector, nothing tells that a hidden program in a script has had a producer.
@@ -36,6 +37,11 @@ var neverSeenIfHidden = []string{"killed before a sponge", "a filter before a sp
 // laid is a pipeline whose producer waits for the shell to start its consumer.
 func laid(producer, consumer string) string {
 	return `{ until [ -e $OUTSIDE/laid ]; do sleep 0.01; done; exec ` + producer + `; } | { : >$OUTSIDE/laid; exec ` + consumer + `; }`
+}
+
+// opened is a pipeline whose producer waits until $f is open. One that has gone by then is like those of neverSeenIfHidden.
+func opened(producer string) string {
+	return `mkfifo $OUTSIDE/open; { read <$OUTSIDE/open; ` + producer + `; } | { echo >$OUTSIDE/open; exec cat; } >$f`
 }
 
 func markOn(d testbed.Device, name string) string {
@@ -74,10 +80,10 @@ func TestNoHalfFileReplacesAGoodOneInSilence(t *testing.T) {
 				a.Wait()
 			}
 			names := slices.Sorted(maps.Keys(lateEndings))
-			if client.isDeaf || os.Geteuid() != 0 || lackedWithConnector() != 0 {
-				names = slices.DeleteFunc(names, func(name string) bool {
-					return (client.isHidden || testbed.AsUser()) && slices.Contains(neverSeenIfHidden, name)
-				})
+			isDeaf := client.isDeaf || os.Geteuid() != 0 || lackedWithConnector() != 0
+			isBlind, forgets := isDeaf && (client.isHidden || testbed.AsUser()), isDeaf && (client.linux != 0 || !process.KeepsStatus())
+			isHeld := map[string]bool{
+				"a failure at once": !forgets, "killed as it pipes": !forgets, "killed before a sponge": !isDeaf, "a filter before a sponge": !isDeaf,
 			}
 			for i := range names {
 				sh(t, a, fmt.Sprintf(`perl -MIO::Handle -e 'open F, ">f%d"; syswrite F, %q; F->sync; close F'`, i, goodText))
@@ -89,8 +95,17 @@ func TestNoHalfFileReplacesAGoodOneInSilence(t *testing.T) {
 			}
 			bed.Sync()
 			for i, name := range names {
-				file := fmt.Sprint("f", i)
-				assert.True(t, b.Read(file) == goodText || markOn(b, file) != "", name)
+				switch file := fmt.Sprint("f", i); {
+				case b.Read(file) == goodText:
+				case isHeld[name]:
+					t.Errorf("%s: it left, with the mark %q", name, markOn(b, file))
+				case markOn(b, file) != "":
+					known.Races(t, "left with a mark", fmt.Errorf("%s: it left with a mark", name))
+				case isBlind && slices.Contains(neverSeenIfHidden, name):
+					known.Races(t, "left in silence", fmt.Errorf("%s: it left in silence", name))
+				default:
+					t.Errorf("%s: it left in silence", name)
+				}
 			}
 		})
 	}

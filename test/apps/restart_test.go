@@ -111,7 +111,11 @@ func TestAWriterCanStartTheNextClient(t *testing.T) {
 	job.do(`import subprocess; os.unsetenv("PWD"); os.unsetenv("OLDPWD"); f = open("out", "wb", 0); f.write(b"first ")`)
 	bed.End(a.Name, syscall.SIGHUP)
 	var client int
-	_, err := fmt.Sscan(job.do(fmt.Sprintf(`client = subprocess.Popen([%q, "device", "--state", %q], cwd="/", stdout=f, stderr=subprocess.DEVNULL); print(client.pid)`, testbed.Program, a.State)), &client)
+	directory := "None"   // Its parent's, in the mount.
+	if testbed.AsUser() { // Its launcher is a script, whose shell would wait for the mount.
+		directory = `"/"`
+	}
+	_, err := fmt.Sscan(job.do(fmt.Sprintf(`client = subprocess.Popen([%q, "device", "--state", %q], cwd=%s, stdout=f, stderr=subprocess.DEVNULL); print(client.pid)`, testbed.Program, a.State, directory)), &client)
 	require.NoError(t, err)
 	process, _ := os.FindProcess(client)
 	t.Cleanup(func() { _ = process.Kill() })

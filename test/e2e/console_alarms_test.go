@@ -60,7 +60,8 @@ func TestAStopCanBeClearedOnceItsDeviceHasLostTheFolder(t *testing.T) {
 	bed.RunAdmin("folder", "undelete", "shared").OK()
 	bed.RunAdmin("member", "add", "shared", "dev2", "--read-only").OK()
 	soon(t, "only the damage is an alarm", func() bool {
-		return strings.Contains(bed.RunAdmin("cluster", "status").Stderr, "have not been undone")
+		status := bed.RunAdmin("cluster", "status")
+		return status.Code == 1 && strings.Contains(status.Stderr, "have not been undone")
 	})
 	require.Contains(t, b.visit(page), "may no longer write there")
 	b.visit(click("#clear"))

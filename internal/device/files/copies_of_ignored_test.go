@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"testing"
 	"time"
 
@@ -73,6 +74,40 @@ func TestAFileThatSoundsPrivateAwaitsItsCopiersEnd(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestACopiersOtherFilesDoNotWaitForOneThatSoundsPrivate(t *testing.T) {
+	inBubble(t, func(t *testing.T, s *servers) {
+		a, b := s.join("a"), s.join("b")
+		tar := a.tool("tar")
+		tar.write("site.pem", "work")
+		tar.write("main", "work")
+		time.Sleep(10 * time.Second)
+		var fault error
+		if b.tree()["main"] == "" {
+			fault = errors.New("they wait")
+		}
+		known.Fails(t, "they wait", fault)
+		time.Sleep(51 * time.Second)
+		require.Equal(t, tree{"site.pem": "work", "main": "work"}, b.tree())
+	})
+}
+
+func TestAFileThatIsUnpackedLongBeforeItsRulesStays(t *testing.T) {
+	inBubble(t, func(t *testing.T, s *servers) {
+		a := s.join("a")
+		tar := a.tool("tar")
+		tar.write("notes", "secret")
+		time.Sleep(12 * time.Second) // As while the rest is unpacked.
+		tar.write(rulesName, "notes\n")
+		tar.exit()
+		var fault error
+		if a.wait(); slices.Contains(s.story(), "notes=secret") {
+			fault = errors.New("it left")
+		}
+		known.Fails(t, "it left", fault)
+		require.Equal(t, []string{"notes"}, a.problemPaths())
+	})
 }
 
 func TestWhatIsBuiltOrBlankedInStepsLeavesInNone(t *testing.T) {

@@ -2,6 +2,7 @@ package files_test
 
 import (
 	"errors"
+	"slices"
 	"testing"
 	"time"
 
@@ -33,6 +34,33 @@ func TestAFileThatAwaitsMendedRulesKeepsItsSavesAsItLosesItsName(t *testing.T) {
 		require.Equal(t, "two", a.read("doc.link"))
 		require.Equal(t, []string{"one"}, a.quarantined())
 		require.Equal(t, []string{"theirs"}, s.savesOfDoc())
+	})
+}
+
+func TestADisplacedFileLeavesOnceItsRulesTurnOutNotToKeepIt(t *testing.T) {
+	inBubble(t, func(t *testing.T, s *servers) {
+		a, b := s.join("A"), s.join("B")
+		b.disconnect()
+		a.write(rulesName, noise(1, 2*megabyte))
+		b.write("doc", "theirs")
+		for _, text := range []string{"one", "two"} {
+			time.Sleep(time.Minute)
+			a.write("doc", text)
+		}
+		b.connect()
+		time.Sleep(time.Minute)
+		a.write(rulesName, "*.o\n")
+		time.Sleep(time.Minute)
+		var fault error
+		if !slices.Equal([]string{"theirs", "one", "two"}, s.savesOfDoc()) {
+			fault = errors.New("it stayed")
+		}
+		known.Fails(t, "it stayed", fault)
+		require.Equal(t, []string{"one"}, a.quarantined())
+		kept := slices.DeleteFunc(a.problemPaths(), func(path string) bool { return a.tree()[path] != "two" })
+		require.Len(t, kept, 1, "%v", a.Status().Problems)
+		require.NoError(t, a.Accept("shared/"+kept[0]))
+		require.Contains(t, contents(requireSame(a, b)), "two")
 	})
 }
 

@@ -1,13 +1,16 @@
 package files_test
 
 import (
+	"errors"
 	"os"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"vouch/internal/device/finished"
+	"vouch/internal/testbed/known"
 )
 
 func TestAWriterThatFailsLateHasItsLastSaveMarked(t *testing.T) {
@@ -64,6 +67,11 @@ func TestAMarkerThatPassesAHeldSaveIsMarkedUntilThatSyncs(t *testing.T) {
 				job.write("job.log", "over\n")
 				a.write("unrelated", "work")
 				a.wait()
+				var fault error
+				if slices.Contains(s.story(), "DONE=ok") {
+					fault = errors.New("the marker showed first")
+				}
+				known.Fails(t, "showed first", fault)
 				require.Contains(t, s.markOn("DONE"), "saved out before it")
 				require.ElementsMatch(t, []string{"out", "DONE", "READY"}, a.problemPaths())
 				c.act(a)

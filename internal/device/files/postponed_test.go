@@ -395,16 +395,18 @@ func TestANewFileThatIsSavedAgainAndAgainLeavesWithEverySaveAheadOfItsMarker(t *
 }
 
 func TestTheSavesThatABusyTemporaryFileKeepsAreBounded(t *testing.T) {
-	inBubble(t, func(t *testing.T, s *servers) {
-		a := s.join("A")
-		for i := range 1100 {
-			a.open("out.tmp", overwrite).write(fmt.Sprint(i)).sync().close()
-			time.Sleep(50 * time.Millisecond)
-		}
-		a.wait()
-		require.Len(t, s.story(), 1025)
-		require.Equal(t, "out.tmp=1099", s.story()[1024])
-	})
+	for name, kept := range map[string]int{"out.tmp": 1025, ".progress": 1100} { // The second leaves while it is busy.
+		inBubble(t, func(t *testing.T, s *servers) {
+			a := s.join("A")
+			for i := range 1100 {
+				a.open(name, overwrite).write(fmt.Sprint(i)).sync().close()
+				time.Sleep(50 * time.Millisecond)
+			}
+			a.wait()
+			require.Len(t, s.story(), kept)
+			require.Equal(t, name+"=1099", s.story()[kept-1])
+		})
+	}
 }
 
 func TestWaitCoversANewFileThatIsSavedAgainAndAgain(t *testing.T) {

@@ -2,6 +2,7 @@ package rpctest
 
 import (
 	"context"
+	"flag"
 	"net"
 	"runtime"
 	"sync"
@@ -17,11 +18,17 @@ import (
 // simulated is the network of the scenario that is running, if any.
 var simulated atomic.Pointer[network]
 
+var realClock = flag.Bool("real-clock", false, "run simulations on the real clock and TCP, where work takes time")
+
 // Simulate runs a scenario on a simulated clock, with Listen and Dial in memory, so that no wait depends on
 // how busy the machine is. Package rpc shares timers among all of a process's connections, so nothing
 // else may use it meanwhile: give each test a process, with package apart.
 func Simulate(t *testing.T, scenario func(t *testing.T)) {
 	t.Helper()
+	if *realClock {
+		scenario(t)
+		return
+	}
 	if !simulated.CompareAndSwap(nil, new(network)) {
 		t.Fatal("two simulations share a process")
 	}
