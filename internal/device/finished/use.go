@@ -290,6 +290,7 @@ func (u *Use) Closed(id ID, status Status, errors Errors, now time.Time) {
 		if p.feeds && p.id != id && u.needs(p.id) {
 			u.learn(p.id, u.watches[p.id].Status())
 		}
+		p.directs = p.directs && !p.status.hasEnded() // One that is ending still has the pipe for a moment.
 		if !p.endedInput {
 			p.usedByEnd = p.status.CPU
 		}
