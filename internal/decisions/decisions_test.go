@@ -1,6 +1,7 @@
 package decisions_test
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"testing"
@@ -11,6 +12,7 @@ import (
 	"vouch/internal/meta/control"
 	"vouch/internal/meta/formats"
 	"vouch/internal/meta/kv"
+	"vouch/internal/testbed/known"
 	"vouch/internal/wire"
 )
 
@@ -141,6 +143,19 @@ func TestHowFarARepeatedDropGoesPastItsReach(t *testing.T) {
 		require.Equal(t, c.through, through, name)
 		require.Equal(t, c.whole, whole, name)
 	}
+}
+
+func TestARepeatedEmptyingDropsHistoryWithNoBlocksThoughLaterWorkHasItsOwn(t *testing.T) {
+	beyond := decisions.Beyond{Through: 1}
+	for i, file := range []uint64{1, 2, 2} {
+		beyond.Add(&wire.Revision{Seq: uint64(i + 1), File: file, Content: &wire.Content{Hashes: wire.JoinHashes([]wire.Hash{{byte(i + 1)}})}})
+	}
+	beyond.Add(&wire.Revision{Seq: 4, File: 1, Deleted: true, Device: "ops" + wire.AdministratorSuffix, SavedNs: 1})
+	var fault error
+	if _, whole := beyond.Reach(nil, func([]wire.Hash) bool { return false }); !whole {
+		fault = errors.New("that history stays")
+	}
+	known.Fails(t, "stays", fault)
 }
 
 func TestARepeatedDropKeepsWhatWasDeletedWhileTheBackupRan(t *testing.T) {

@@ -1,11 +1,14 @@
 package meta_test
 
 import (
+	"context"
 	"fmt"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"vouch/internal/testbed/known"
 	"vouch/internal/wire"
 )
 
@@ -27,5 +30,39 @@ func TestABulkChangeWithOneBadItemChangesNothing(t *testing.T) {
 		for range 2 {
 			require.Len(t, c.change(change).Folders, 1)
 		}
+	})
+}
+
+func TestABulkChangeThatMeetsAnOutageIsWholeOrAbsent(t *testing.T) {
+	inCluster(t, 1, func(t *testing.T, c *cluster) {
+		change := &wire.Change{}
+		for i := range 2*wire.MaxChangeItems + 1 {
+			change.AddDevices = append(change.AddDevices, &wire.Device{Name: fmt.Sprint("dev", i), TokenKey: make([]byte, 32)})
+		}
+		added := func() int {
+			overview, err := c.admin.Overview(c.ctx)
+			require.NoError(t, err)
+			return int(overview.Totals.Devices)
+		}
+		ctx, cancel := context.WithTimeout(c.ctx, time.Minute)
+		defer cancel()
+		ended := make(chan error)
+		go func() {
+			_, err := c.admin.Change(ctx, change)
+			ended <- err
+		}()
+		for added() == 0 {
+			require.NoError(t, ctx.Err())
+		}
+		c.stopAll()
+		err := <-ended
+		c.restartAll()
+		c.awaitReady()
+		var fault error
+		if count := added(); count != len(change.AddDevices) {
+			require.Error(t, err)
+			fault = fmt.Errorf("it is half done, with %d: %w", count, err)
+		}
+		known.Races(t, "half done", fault)
 	})
 }

@@ -55,8 +55,9 @@ That counts for the writer's first file alone, and not for a shell's own: `cat l
 
 **Test.** "killed before a sponge", the one after it and three healthy twins in `TestOnlyWhatAProgramEndedOnPurposeSyncs`.
 
-**Still open** (`TestAProducerThatIsKilledBeforeItsFileIsOpenedPublishesNothing`): a producer that never calls the mount, as in `curl … | sponge f`, or one behind a filter that does not, as in `jq . f | sed … | sponge f`. Only the process connector hears of its end. That event has no name
+**Left then:** a producer that never calls the mount, as in `curl … | sponge f`, or one behind a filter that does not, as in `jq . f | sed … | sponge f`. Only the process connector hears of its end. That event has no name
 and no pipe, so an exception looks like `grep`'s answer, and the previous command's failure like the producer's. Holding every such save would hold every such use of `sponge`.
+Such a failure now holds or marks the save, and without the connector `sponge` marks a file that shrank. **Still open:** a hidden consumer with no connector, in the marked rows of `TestNoHalfFileReplacesAGoodOneInSilence`.
 
 ## A producer in a script's own pipelines
 

@@ -35,3 +35,5 @@ Of 38,000 fresh faults of `-only editors`, two gave one. Neither was fixed, and 
 | A script that once ran `v=$(cat f)` | Its later `cp other f` makes the calls of one that hands `$v` to a tool |
 | A hidden vim that saves within a second of a reload | With no second read for a backup, it makes the calls of one that has just backed the file up |
 | A stale patch | The program opened the colleague's bytes, and the revision that it had read is no longer on the device. Fetching that would put the servers on the path of a write, and fails offline |
+
+With pauses of 7 s in the place of 3, the model fails 5 seeds of 6,000. `TestSavesThatStallStartNoSecondConflictCopy` plays those, and `TestAnEditorContinuesItsCopyThoughItsNameIsAbsent` the absent name. Both are marked. One stalled save by itself makes no second copy.

@@ -13,3 +13,4 @@
 - **Still open:** a tester, a model, showed that one real `EIO` on an evicted file sends every later save of its only writer to a conflict copy, so its markers stand beside old data.
   A load run gave six records with the symptom of [seeds 9801 and 9815](../refused-work.md#its-failed-seeds-on-main), which makes this their likeliest cause. Letting the save take the name with a mark would publish
   what a program made without its file, so that was not done. The script `history/failed-read-sends-a-lone-writers-saves-to-a-conflict-copy` is marked.
+- **Marked:** `TestAFailedReadMakesNoConflictCopyIfAnotherProgramFillsTheCache`.

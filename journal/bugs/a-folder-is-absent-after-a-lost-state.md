@@ -36,3 +36,4 @@
 - A name can still go in that window if the file has a hard link, or a change made here whose bytes are lost too.
 - A device cannot work in a folder that it has never had listed while that folder's shard is down. It used to see an empty one.
 - A first snapshot that an earlier release began and did not finish counts as listed.
+- Their marked tests are `TestALinkedFileKeepsItsNameWhenACrashTakesItsOnlyDownload`, `TestANewFileCanBeSavedInAFolderThatWasNeverListed` and `TestAFirstListThatTheSixthReleaseLeftUnfinishedIsNotTakenForWhole`. That release stored a first snapshot just as it did a later one, so calling both unlisted would take a working folder away offline.

@@ -9,3 +9,4 @@
 - **Rejected:** pinning the old name at each move, which would pin every rotated log.
 - **Cost:** a file that has taken the first name of a renamed pin is pinned when that is deleted. The move of a directory reads its folder's pins.
 - **Tests:** `TestAPinStaysWithItsPathWhenAColleagueReplacesADirectory`, `TestAPinThatWaitsFollowsItsDirectory`.
+- **Marked:** `TestAPinThatWaitsOutlastsALostIndex`.

@@ -9,3 +9,4 @@
 - **Left:** A block stops counting after 15 s, so that a lost one holds up no others. Under about 3 Mbit a backlog therefore builds up as before.
 - **Cost:** A download takes a few more round trips to reach full speed. One whose blocks each take over two seconds on an idle link has fewer on their way.
 - **Tests:** `background_test.go` and `meter_test.go` in `internal/device/syncer`, and `TestOnlyTheBlocksThatAProgramReadsAreAwaited`.
+- **Marked:** `TestAReadWaitsBehindFewBlocksOnAVerySlowLink`. At 1 Mbit a read waited behind 17 blocks.

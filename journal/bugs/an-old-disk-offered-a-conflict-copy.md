@@ -13,3 +13,4 @@
 - **Cost:** an editor whose own unsent save went with the disk gets a conflict copy at its next save, if the file goes back to another of this device's. So does one that replaces a local save unread, once.
 - **Left:** if `/dev/shm` is lost too, programs are stale only on colleagues' files and queued saves.
 - **Tests:** `TestAnEditorDoesNotContinueAnothersConflictCopyOnAnOldDisk`, `TestAnEditorFollowsItsOwnSaveThatAnOldDiskLacksWithNoMark`, and `TestRandomSavesOnOldDisksReplaceOnlyWhatTheirEditorsKnew`, which passed 8,000 seeds.
+- **Marked:** `TestAnEditorReplacesNoUnreadSaveThoughAnOldDiskAndAllThatProgramsKnewAreLost` shows what is left.

@@ -15,3 +15,5 @@
 **Tests.** `TestABulkChangeWithOneBadItemChangesNothing`, `TestACopyOfANoteIsNotLogged`.
 
 **Looked at again,** on paper. Only a command that is staged unseen and then switched on at once could be whole through an outage, and every read of devices and members would have to know of it. That is a new mechanism in the control group, for a fault that loses nothing and says so.
+
+**Marked:** `TestABulkChangeThatMeetsAnOutageIsWholeOrAbsent`.

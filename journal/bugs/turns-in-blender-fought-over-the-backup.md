@@ -8,3 +8,4 @@
 - **Rejected:** going by the name alone, since `notes.txt.old` may have been edited.
 - **Still needless:** the last 16,384 replaced revisions are kept in memory. A device that never showed the backup's bytes under the first name, or has restarted since, behaves as before. That is in the known issues.
 - **Tests:** `TestTakingTurnsReplacesAColleaguesBackupButNotTheirEditOfIt`, `issues/needless-holds`.
+- **Marked:** `TestTakingTurnsOutlastsARestart`.

@@ -2,12 +2,14 @@ package files_test
 
 import (
 	"errors"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"vouch/internal/doubt"
+	"vouch/internal/testbed/known"
 )
 
 func TestAnEditorThatOutlivesTheStateAndTheMemoryOverwritesNothingUnread(t *testing.T) {
@@ -42,7 +44,13 @@ func TestAStalePatchIsMadeToWhatItsProgramRead(t *testing.T) {
 			editor.patchDoc(4, "F")
 			if !online {
 				a.connect()
-				require.ElementsMatch(t, []string{"a longer one of theirs", "a loFger one of theirs"}, contents(requireSame(a, b)))
+				kept := contents(requireSame(a, b))
+				var fault error
+				if !slices.Contains(kept, "the First") {
+					fault = errors.New("it mixes two revisions")
+				}
+				known.Fails(t, "it mixes", fault)
+				require.ElementsMatch(t, []string{"a longer one of theirs", "a loFger one of theirs"}, kept)
 				require.Equal(t, doubt.Mixed, s.revisions()[2].Doubt.GetReason())
 				return
 			}

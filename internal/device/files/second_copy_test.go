@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"vouch/internal/device/files"
+	"vouch/internal/testbed/known"
 	"vouch/internal/wire"
 )
 
@@ -29,6 +30,7 @@ type writingRoom struct {
 	baseOf  map[string]string
 
 	isDawdling bool
+	longest    time.Duration // Of its pauses.
 }
 
 type roomWriter struct {
@@ -45,7 +47,7 @@ func (r *writingRoom) open(m *member) *roomWriter {
 }
 
 func (r *writingRoom) pause() {
-	pause := []time.Duration{0, 0, 0, time.Millisecond, 100 * time.Millisecond, 600 * time.Millisecond, 3 * time.Second}[r.random.IntN(7)]
+	pause := []time.Duration{0, 0, 0, time.Millisecond, 100 * time.Millisecond, 600 * time.Millisecond, r.longest}[r.random.IntN(7)]
 	r.t.Log("  pause", pause)
 	time.Sleep(pause)
 }
@@ -138,35 +140,50 @@ func (r *writingRoom) step() {
 	r.pause()
 }
 
+// playRoom reports a conflict copy that should have continued another.
+func playRoom(t *testing.T, s *servers, random *rand.Rand, longest time.Duration) error {
+	r := &writingRoom{t: t, random: random, members: []*member{s.join("a"), s.join("b")}, baseOf: map[string]string{}, longest: longest}
+	r.members[1].write(roomDoc, "first")
+	settle(r.members...)
+	r.writers = []*roomWriter{r.open(r.members[0]), r.open(r.members[0]), r.open(r.members[1])}
+	for range 2 + random.IntN(16) {
+		r.step()
+	}
+	for _, m := range r.members {
+		m.connect()
+	}
+	time.Sleep(time.Minute)
+	requireSame(r.members...)
+
+	heads, current := map[uint64]*wire.Revision{}, map[string]bool{}
+	for _, revision := range s.revisions() {
+		text, name, before := s.text(revision.Content), string(revision.Place.Name), heads[revision.File]
+		if heads[revision.File] = revision; isSpare(name) && (before == nil || before.Place.EqualVT(revision.Place)) {
+			continue
+		}
+		if before != nil {
+			delete(current, s.text(before.Content))
+		} else if revision.ConflictOf != 0 && current[r.baseOf[text]] {
+			return fmt.Errorf("%s follows %s, which nothing had replaced: %q", text, r.baseOf[text], s.story())
+		}
+		current[text] = !revision.Deleted && !isSpare(name)
+	}
+	return nil
+}
+
 func TestRandomSavesStartAConflictCopyOnlyIfTheirBaseWasReplaced(t *testing.T) {
 	eachOfSeeds(t, 100, func(t *testing.T, s *servers, random *rand.Rand) {
-		r := &writingRoom{t: t, random: random, members: []*member{s.join("a"), s.join("b")}, baseOf: map[string]string{}}
-		r.members[1].write(roomDoc, "first")
-		settle(r.members...)
-		r.writers = []*roomWriter{r.open(r.members[0]), r.open(r.members[0]), r.open(r.members[1])}
-		for range 2 + random.IntN(16) {
-			r.step()
-		}
-		for _, m := range r.members {
-			m.connect()
-		}
-		time.Sleep(time.Minute)
-		requireSame(r.members...)
-
-		heads, current := map[uint64]*wire.Revision{}, map[string]bool{}
-		for _, revision := range s.revisions() {
-			text, name, before := s.text(revision.Content), string(revision.Place.Name), heads[revision.File]
-			if heads[revision.File] = revision; isSpare(name) && (before == nil || before.Place.EqualVT(revision.Place)) {
-				continue
-			}
-			if before != nil {
-				delete(current, s.text(before.Content))
-			} else if revision.ConflictOf != 0 {
-				require.False(t, current[r.baseOf[text]], "%s follows %s, which nothing had replaced: %q", text, r.baseOf[text], s.story())
-			}
-			current[text] = !revision.Deleted && !isSpare(name)
-		}
+		require.NoError(t, playRoom(t, s, random, 3*time.Second))
 	})
+}
+
+func TestSavesThatStallStartNoSecondConflictCopy(t *testing.T) {
+	for _, seed := range []uint64{1275, 1293, 2469, 2973, 4585} {
+		inBubble(t, func(t *testing.T, s *servers) {
+			s.seed = seed
+			known.Races(t, "which nothing had replaced", playRoom(t, s, rand.New(rand.NewPCG(seed, 0)), 7*time.Second))
+		})
+	}
 }
 
 func TestAnEditorContinuesTheCopyThatItsOpenFileBecame(t *testing.T) {

@@ -1,6 +1,7 @@
 package syncer
 
 import (
+	"fmt"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -8,6 +9,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/time/rate"
+
+	"vouch/internal/testbed/known"
 )
 
 // download times 200 blocks that 24 workers fetch over a link, and one more that a read comes to want after ten seconds.
@@ -48,6 +51,32 @@ func TestAReadWaitsBehindFewBlocksOnASlowLink(t *testing.T) {
 	all, read := download(t, 50*time.Millisecond, perBlock)
 	require.Less(t, read, 6*time.Second)
 	require.Less(t, all, 201*perBlock, "the link stays full")
+}
+
+func TestAReadWaitsBehindFewBlocksOnAVerySlowLink(t *testing.T) {
+	const perBlock = 32 * time.Second // At 1 Mbit.
+	synctest.Test(t, func(t *testing.T) {
+		var b background
+		var workers sync.WaitGroup
+		path := rate.NewLimiter(rate.Every(perBlock), 1)
+		fetch := func(wanted chan struct{}) {
+			defer b.enter(t.Context(), wanted)(true)
+			time.Sleep(path.Reserve().Delay())
+		}
+		for range 24 {
+			workers.Go(func() { fetch(nil) })
+		}
+		time.Sleep(2 * time.Minute)
+		wanted, began := make(chan struct{}), time.Now()
+		close(wanted)
+		fetch(wanted)
+		var fault error
+		if ahead := int(time.Since(began) / perBlock); ahead > leastBlocks+1 {
+			fault = fmt.Errorf("it waited behind %d blocks", ahead)
+		}
+		known.Fails(t, "it waited behind", fault)
+		workers.Wait()
+	})
 }
 
 func TestBackgroundBlocksFillALinkThatIsOnlyDistant(t *testing.T) {

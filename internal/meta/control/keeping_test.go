@@ -1,12 +1,14 @@
 package control
 
 import (
+	"errors"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"vouch/internal/meta/formats"
 	"vouch/internal/meta/kv"
+	"vouch/internal/testbed/known"
 	"vouch/internal/wire"
 )
 
@@ -31,4 +33,22 @@ func TestATrialBackupDoesNotStandInForTheTimers(t *testing.T) {
 	as("ana").log(&wire.Decision{})
 	keep("timer", "/monday", 4)
 	require.Nil(t, firstUnkept(tx))
+}
+
+func TestAnAdministratorsTrialBackupDoesNotStandInForTheirOwnTimers(t *testing.T) {
+	tx := kv.NewMemory()
+	m := &machine{tx: tx, command: &wire.ControlCommand{Format: formats.Control, Actor: "ana", TimeNs: 1}}
+	keep := func(dir string, backupNs int64) {
+		m.keep(&wire.Keeping{Directories: [][]byte{[]byte(dir)}, BackupNs: backupNs, Through: lastLogged(tx)})
+	}
+	keep("/nightly", 1)
+	keep("/trial", 2)
+	m.log(&wire.Decision{})
+	require.NotNil(t, firstUnkept(tx))
+	keep("/trial", 2)
+	var fault error
+	if firstUnkept(tx) == nil {
+		fault = errors.New("the alarm has ended")
+	}
+	known.Fails(t, "has ended", fault)
 }

@@ -1,0 +1,76 @@
+package files_test
+
+import (
+	"os"
+	"slices"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestAFailedReadMakesNoConflictCopyIfAnotherProgramFillsTheCache(t *testing.T) {
+	const page = 4096
+	eachWay(t, "a conflict copy", func(t *testing.T, s *servers, isAnothers bool) bool {
+		a := s.join("a")
+		a.write("doc", noise(1, page))
+		time.Sleep(time.Minute)
+		a.keepOnDemand("doc")
+		editor := a.as(newEditor())
+		f, other := editor.open("doc", os.O_RDONLY), a.open("doc", os.O_RDONLY)
+		a.disconnect()
+		_, err := a.ReadPages(t.Context(), f.handle, make([]byte, page), 0)
+		require.ErrorIs(t, err, syscall.EIO)
+		a.connect()
+		_, err = a.ReadPages(t.Context(), map[bool]*openFile{false: f, true: other}[isAnothers].handle, make([]byte, page), 0)
+		require.NoError(t, err)
+		other.close()
+		f.close()
+		editor.replace("doc", "edited")
+		settle(a)
+		require.Contains(t, contents(a.tree()), "edited")
+		return len(a.Conflicts()) > 0
+	})
+}
+
+func TestAnEditorContinuesItsCopyThoughItsNameIsAbsent(t *testing.T) {
+	eachWay(t, "a second copy", func(t *testing.T, s *servers, isAbsent bool) bool {
+		a, b, editor := withStaleEditor(s)
+		editor.write("f", "mine")
+		if settle(a, b); isAbsent {
+			b.play("rm f;s")
+			settle(b, a)
+		}
+		a.disconnect()
+		b.write("f", "theirs")
+		b.wait()
+		editor.write("f", "my last")
+		a.connect()
+		time.Sleep(time.Minute)
+		kept := contents(requireSame(a, b))
+		require.Subset(t, kept, []string{"theirs", "my last"})
+		return slices.Contains(kept, "mine")
+	})
+}
+
+func TestAFileWhoseLateHoldIsDiscardedOfflineCanBeRead(t *testing.T) {
+	eachWay(t, "it cannot be read", func(t *testing.T, s *servers, isLate bool) bool {
+		a := s.join("a")
+		a.write("doc", "first")
+		a.wait()
+		a.disconnect()
+		writer := a.program()
+		if writer.write("doc", "half"); isLate {
+			time.Sleep(30 * time.Second)
+		}
+		writer.exitWith(1)
+		time.Sleep(time.Minute)
+		require.NoError(t, a.Discard("shared/doc"))
+		text, _ := a.tryRead("doc")
+		a.connect()
+		a.wait()
+		require.Equal(t, "first", a.read("doc"))
+		return text != "first"
+	})
+}
