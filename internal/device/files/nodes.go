@@ -296,6 +296,7 @@ func (c *Core) attrOf(n *node) Attr {
 		attr = tree.DescribeEntry(c.entryOf(n).view())
 	}
 	attr.Node, attr.Inode, attr.Links = n.id, n.inode, uint32(len(n.names))
+	attr.AwaitsNames = slices.Contains(n.names, wire.RootDirectory) && c.namesUnknown(n.folder)
 	if attr.PerProgram = c.dependsOnProgram(n); len(n.names) > 0 && n.names[0] != wire.RootDirectory {
 		attr.Rebuilt = Lineage(^n.names[0])
 	}

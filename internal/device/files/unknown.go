@@ -43,6 +43,9 @@ func (c *Core) noteWelcome() {
 	}
 }
 
+// AwaitNames does the waiting of a lookup in a directory.
+func (c *Core) AwaitNames(directory Node) { c.locked(func() { c.awaitNames(c.folderOf(directory)) }) }
+
 // awaitNames holds an application's call while the servers may soon say what a
 // folder holds, or it is being changed out of order. The core is locked, and is unlocked meanwhile.
 func (c *Core) awaitNames(f *folder) {

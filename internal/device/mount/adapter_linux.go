@@ -99,7 +99,7 @@ func (a *adapter) entry(out *fuse.EntryOut, directory uint64, name string, attr 
 		if out.SetAttrTimeout(cacheFor); attr.Links > 1 || attr.PerProgram || isAlias(directory) {
 			out.SetEntryTimeout(0) // Only a lookup asks whether the name matters.
 		}
-		if attr.Unsynced || attr.ShowsLock || isAlias(out.NodeId) {
+		if attr.Unsynced || attr.ShowsLock || attr.AwaitsNames || isAlias(out.NodeId) {
 			out.SetAttrTimeout(0)
 		}
 	}
@@ -115,7 +115,7 @@ func (a *adapter) attributes(out *fuse.AttrOut, attr vfs.Attr, err error) fuse.S
 	if err == nil {
 		a.known.Shown(attr)
 		out.Attr = a.attr(attr)
-		if out.SetTimeout(cacheFor); attr.ShowsLock {
+		if out.SetTimeout(cacheFor); attr.ShowsLock || attr.AwaitsNames {
 			out.SetTimeout(0)
 		}
 	}
@@ -149,6 +149,12 @@ func (a *adapter) GetAttr(_ <-chan struct{}, in *fuse.GetAttrIn, out *fuse.AttrO
 		defer out.SetTimeout(0)
 	}
 	attr, err := a.core.GetAttr(nodeOf(in.NodeId))
+	// A rename would wait at its lookup, with the other directory locked and so deaf to notices. Here it has locked nothing yet.
+	if attr.AwaitsNames && process.IsRenaming(in.Pid) {
+		a.core.AwaitNames(attr.Node)
+		defer out.SetTimeout(0)
+		attr, err = a.core.GetAttr(attr.Node)
+	}
 	if attr.ShowsLock {
 		a.core.NoteShownLock(a.processes.Owner(in.Pid), attr.Node)
 	}

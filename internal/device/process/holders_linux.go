@@ -7,7 +7,6 @@ import (
 	"os"
 	"path/filepath"
 	"strconv"
-	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -24,13 +23,8 @@ const (
 
 // LockKindOf looks at the call of a thread that is waiting for the mount to answer it.
 func LockKindOf(thread uint32) LockKind {
-	call, _ := os.ReadFile(fmt.Sprintf("/proc/%d/syscall", thread))
-	for pause := 10 * time.Microsecond; string(call) == "running\n" && pause < 2*time.Second; pause *= 2 { // It has yet to fall asleep.
-		time.Sleep(pause)
-		call, _ = os.ReadFile(fmt.Sprintf("/proc/%d/syscall", thread))
-	}
 	var number, descriptor, command uint64
-	if _, err := fmt.Sscan(string(call), &number, &descriptor, &command); err != nil || number != unix.SYS_FCNTL {
+	if _, err := fmt.Sscan(callOf(thread), &number, &descriptor, &command); err != nil || number != unix.SYS_FCNTL {
 		return UnknownLock
 	}
 	switch uint32(command) {

@@ -40,6 +40,7 @@ type Attr struct {
 	Unsynced     bool // A power cut could take it back, so the kernel must call GetAttr before it answers a program.
 	PerProgram   bool // What its name leads to depends on who asks, so the kernel may not remember that.
 	ShowsLock    bool // Its mode shows another device's lock, so the core must hear who sees that.
+	AwaitsNames  bool // It is the top of a folder whose list has yet to come, so the mount must hear of each path through it.
 	ByFormerName bool // It is a directory that has left the name by which this program found it.
 
 	Digest  int64   // Of its saved bytes. It is zero while it has a draft.

@@ -29,6 +29,7 @@ type FileSystem interface {
 // Names are the calls on directories.
 type Names interface {
 	LookupFor(p Process, directory Node, name string, again bool) (attr Attr, isWatched bool, err error)
+	AwaitNames(directory Node)
 	NoteLookup(p Process, directory Node, name string) (isWatched bool)
 	ReadDir(directory Node, after uint64, lookup bool, add func(DirEntry) bool) error
 	Mkdir(directory Node, name string, mode fs.FileMode) (Attr, error)
