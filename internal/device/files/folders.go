@@ -171,12 +171,14 @@ func (c *Core) freeFolderName(name string) {
 func (c *Core) renameFolder(f *folder, name string) {
 	if n := c.byEntry[f.root()]; n != nil {
 		c.cfg.Kernel.DirectoryMoved(n.id, Root, f.Name)
+		c.cfg.Kernel.DirectoryMoved(n.id, Root, name)
+	} else {
+		c.cfg.Kernel.InvalidateName(Root, name)
 	}
 	c.mirror.Renamed(f.shared(), f.Name)
 	c.watchers.FolderRenamed(f.Name, name)
 	f.Name = name
 	c.quarantine.NameFolder(f.Id, name)
-	c.cfg.Kernel.InvalidateName(Root, name)
 	c.cfg.Kernel.InvalidateNode(Root)
 	c.stampInode(c.get(f.root()))
 }

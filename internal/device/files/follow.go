@@ -158,13 +158,7 @@ func (c *Core) relocate(e *file, place *wire.Place) {
 	if c.rules.NoteMove(e.view()); e.isDir() {
 		c.keepPaths(e)
 	}
-	if e.isDir() && c.byEntry[e.key] != nil && e.Place != nil {
-		c.touchFor(c.parent(e), e.Remote)
-	} else {
-		c.invalidate(e, e.Place)
-	}
-	c.invalidate(e, place)
-	c.noteRelocated(e, e.Place)
+	c.noteRelocated(e, e.Place, place)
 	c.noteSynced(e.folder, e.Place)
 	c.noteSynced(e.folder, place)
 	if n := c.byEntry[e.key]; n != nil {

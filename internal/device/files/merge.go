@@ -78,8 +78,7 @@ func (c *Core) inherit(survivor, e *file) {
 			if settled && child.Agreed != nil {
 				child.Agreed.Place = child.Place
 			}
-			c.invalidate(child, child.Place)
-			c.noteRelocated(child, nil)
+			c.noteRelocated(child, nil, child.Place)
 		}
 		c.save(child)
 	}

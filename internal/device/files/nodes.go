@@ -327,18 +327,19 @@ func (c *Core) invalidateName(f *folder, place *wire.Place) {
 	}
 }
 
-// noteRelocated follows invalidate when an inode has moved. from may be nil.
-func (c *Core) noteRelocated(e *file, from *wire.Place) {
-	c.stampInode(e)
+// noteRelocated is invalidate for an inode that moves. from is nil if that has been told already.
+func (c *Core) noteRelocated(e *file, from, to *wire.Place) {
 	n := c.byEntry[e.key]
-	switch parent := c.byEntry[key{e.folder, from.GetDirectory()}]; {
-	case n == nil:
-	case !e.isDir():
+	for _, place := range []*wire.Place{from, to} {
+		if n == nil || !e.isDir() {
+			c.invalidate(e, place)
+		} else if place != nil {
+			c.touchFor(c.get(key{e.folder, place.Directory}), e.Remote)
+			c.cfg.Kernel.DirectoryMoved(n.id, view{c}.NodeOf(e.folder.shared().Key(place.Directory)), string(place.Name))
+		}
+	}
+	if c.stampInode(e); n != nil && !e.isDir() {
 		c.cfg.Kernel.InvalidateAttributes(n.id)
-	case parent == nil:
-		c.cfg.Kernel.DirectoryMoved(n.id, 0, "")
-	default:
-		c.cfg.Kernel.DirectoryMoved(n.id, parent.id, string(from.Name))
 	}
 }
 

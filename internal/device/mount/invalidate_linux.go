@@ -18,14 +18,15 @@ import (
 // each notice wait for locks that applications hold while they wait for the
 // core, so notices are queued, and sent by a goroutine that holds nothing.
 type invalidator struct {
-	mu      sync.Mutex
-	queue   []notice
-	queued  map[notice]struct{}
-	sending map[notice]struct{} // Taken from the queue, and perhaps not yet heard.
-	waiting map[notice]int      // Sent, but waiting for pages that are being read, or for a locked directory.
-	moves   []vfs.Node          // Directories that have a new path.
-	drained []func()
-	heardAt *atomic.Uint64 // Gets the time at which the kernel has heard the queue.
+	mu          sync.Mutex
+	queue       []notice
+	queued      map[notice]struct{}
+	sending     map[notice]struct{} // Taken from the queue, and perhaps not yet heard.
+	waiting     map[notice]int      // Sent, but waiting for pages that are being read, or for a locked directory.
+	moves       []vfs.Node          // Directories that have a new path.
+	folderNames []string            // Those that the moves give and take.
+	drained     []func()
+	heardAt     *atomic.Uint64 // Gets the time at which the kernel has heard the queue.
 	expectations
 
 	dropping sync.WaitGroup
@@ -66,14 +67,16 @@ func (v *invalidator) InvalidateNode(node vfs.Node) { v.add(notice{node: node}) 
 func (v *invalidator) InvalidateAttributes(node vfs.Node) { v.add(notice{node: node, mild: true}) }
 
 // DirectoryMoved implements vfs.Kernel.
-func (v *invalidator) DirectoryMoved(directory, from vfs.Node, name string) {
-	if from != 0 {
-		v.add(notice{node: from, name: name, mild: true})
-		v.add(notice{node: from})
+func (v *invalidator) DirectoryMoved(directory, parent vfs.Node, name string) {
+	if parent != 0 && parent != vfs.Root {
+		v.add(notice{node: parent, name: name, mild: true})
+		v.add(notice{node: parent})
 	}
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	v.moves = append(v.moves, directory)
+	if v.moves = append(v.moves, directory); parent == vfs.Root {
+		v.folderNames = append(v.folderNames, name)
+	}
 	v.signal()
 }
 
@@ -144,8 +147,8 @@ func (v *invalidator) sendNotices(l *loop, paths *walker) {
 		case <-v.wake:
 		}
 		v.mu.Lock()
-		queue, moves, drained, heardAt := v.queue, v.moves, v.drained, v.heardAt
-		v.sending, v.moves = v.queued, nil
+		queue, moves, folderNames, drained, heardAt := v.queue, v.moves, v.folderNames, v.drained, v.heardAt
+		v.sending, v.moves, v.folderNames = v.queued, nil, nil
 		v.queue, v.queued, v.drained, v.heardAt = nil, map[notice]struct{}{}, nil, new(atomic.Uint64)
 		v.mu.Unlock()
 		// A name's notice waits out a listing in progress, which would otherwise be cached after its directory's.
@@ -168,6 +171,9 @@ func (v *invalidator) sendNotices(l *loop, paths *walker) {
 		for _, directory := range moves {
 			paths.visit(directory)
 		}
+		if len(folderNames) > 0 {
+			v.dropping.Go(func() { v.expireOnceMoved(folderNames, paths) })
+		}
 		v.mu.Lock()
 		v.sending = nil
 		v.mu.Unlock()
@@ -175,6 +181,16 @@ func (v *invalidator) sendNotices(l *loop, paths *walker) {
 			locked.after(then)
 		}
 	}
+}
+
+// expireOnceMoved lets a folder keep its old name until the kernel has moved it. A program that asked for that name
+// meanwhile would have the kernel unmount all beneath it. Names within a folder cannot wait so: a marker would pass them.
+func (v *invalidator) expireOnceMoved(folderNames []string, paths *walker) {
+	paths.await(context.Background())
+	for _, name := range folderNames {
+		v.add(notice{node: vfs.Root, name: name, mild: true})
+	}
+	v.add(notice{node: vfs.Root})
 }
 
 // sendPastReads leaves a notice behind if it waits for a read, which may be waiting

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"slices"
 	"sync"
 	"time"
 
@@ -20,7 +21,7 @@ type walker struct {
 	wake chan struct{}
 
 	mu    sync.Mutex
-	moved map[vfs.Node]struct{}
+	moved []vfs.Node    // In order, so that each has left a name before the next is looked for there.
 	idle  chan struct{} // Closed while there is nothing to do.
 }
 
@@ -38,10 +39,10 @@ func (w *walker) visit(directory vfs.Node) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if w.moved == nil {
-		w.moved, w.idle = map[vfs.Node]struct{}{}, make(chan struct{})
+		w.idle = make(chan struct{})
 		w.wake <- struct{}{}
 	}
-	w.moved[directory] = struct{}{}
+	w.moved = append(w.moved, directory)
 }
 
 // await returns once the directories moved so far have been visited.
@@ -74,18 +75,21 @@ func (w *walker) run(ctx context.Context) {
 
 // reachAll tries a few times, since a path may change meanwhile. While the kernel
 // finds a directory's old parent busy it answers ESTALE, and that may last.
-func (w *walker) reachAll(ctx context.Context, moved map[vfs.Node]struct{}) {
+func (w *walker) reachAll(ctx context.Context, moved []vfs.Node) {
 	const tries = 20
 	for try := 1; len(moved) > 0 && ctx.Err() == nil; try++ {
-		for directory := range moved {
-			err := w.reach(directory)
-			if err == nil || try == tries {
-				delete(moved, directory)
+		tried := map[vfs.Node]bool{}
+		moved = slices.DeleteFunc(moved, func(directory vfs.Node) bool {
+			if tried[directory] {
+				return true
 			}
+			tried[directory] = true
+			err := w.reach(directory)
 			if try == tries && errors.Is(err, unix.ESTALE) {
 				w.visit(directory)
 			}
-		}
+			return err == nil || try == tries
+		})
 		if len(moved) > 0 {
 			time.Sleep(time.Millisecond)
 		}

@@ -34,9 +34,10 @@ type Kernel interface {
 	InvalidateNode(node Node)
 	// InvalidateAttributes says that nothing but attributes changed.
 	InvalidateAttributes(node Node)
-	// DirectoryMoved says that a directory has a new path. from is zero, or has lost the name.
+	// DirectoryMoved says that a directory has left a name, or come to one. The parent is zero if the kernel does not know it.
 	// InvalidateName would unmount all that is mounted beneath it, and leave a working directory there with no path.
-	DirectoryMoved(directory, from Node, name string)
+	// That goes for the new name too, where a lookup may have put it before the notice comes.
+	DirectoryMoved(directory, parent Node, name string)
 	// DropPages says that a large file is about to lose its name.
 	DropPages(node Node)
 	// Fence returns a test of ProcessInfo.Started. It fails only for a process that
