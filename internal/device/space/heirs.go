@@ -2,6 +2,7 @@ package space
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 
@@ -37,6 +38,13 @@ func (s *Keeper) storePin(f *tree.Folder, state uint64, p pin) {
 		p.paths = slices.Delete(p.paths, 1, 2)
 	}
 	s.index.Put(s.tables.Evicted.In(f, state, p.id), []byte(strings.Join(p.paths, "\x00")))
+	if state == waitingPin {
+		s.awaitHeir(f, s.waitingIn(f), p)
+	}
+}
+
+func (s *Keeper) pathsOf(f *tree.Folder, state, id uint64) []string {
+	return strings.FieldsFunc(string(s.index.Get(s.tables.Evicted.In(f, state, id))), func(r rune) bool { return r == 0 })
 }
 
 func (s *Keeper) notePinned(e tree.File) {
@@ -53,7 +61,7 @@ func (s *Keeper) endPins(top tree.File) {
 	for _, state := range []uint64{standingPin, waitingPin} {
 		for _, p := range s.pins(top.Folder, state) {
 			if slices.ContainsFunc(p.paths, isBeneath) {
-				s.index.Delete(s.tables.Evicted.In(top.Folder, state, p.id))
+				s.endPin(top.Folder, state, p)
 			}
 		}
 	}
@@ -64,11 +72,9 @@ func (s *Keeper) PassPin(e tree.File, r *wire.Revision) {
 	if !r.Deleted || e.Keep != entry.Keep_PINNED {
 		return
 	}
-	key := s.tables.Evicted.In(e.Folder, standingPin, e.ID)
-	paths := strings.FieldsFunc(string(s.index.Get(key)), func(r rune) bool { return r == 0 })
-	if tree.SetRow(s.index, key, nil); e.Place != nil {
+	paths := s.pathsOf(e.Folder, standingPin, e.ID)
+	if tree.SetRow(s.index, s.tables.Evicted.In(e.Folder, standingPin, e.ID), nil); e.Place != nil {
 		s.storePin(e.Folder, waitingPin, pin{e.ID, append(paths, s.core.PathWithin(e.Folder, e.Place))})
-		s.seekHeirs(e.Folder)
 	}
 }
 
@@ -77,13 +83,20 @@ func (s *Keeper) notePlaced(e tree.File, from *wire.Place) {
 	if from != nil && !from.EqualVT(e.Place) && (e.IsDir() || e.Keep == entry.Keep_PINNED) {
 		s.followMove(e, from)
 	}
-	s.seekHeirs(e.Folder)
+	w := s.waitingIn(e.Folder)
+	if len(w.byPath) == 0 {
+		return
+	}
+	for id := range w.byPath[s.core.PathWithin(e.Folder, e.Place)] {
+		s.seekHeir(e.Folder, w, id)
+	}
 }
 
 func (s *Keeper) followMove(e tree.File, from *wire.Place) {
+	old := s.core.PathWithin(e.Folder, from)
 	for _, state := range []uint64{standingPin, waitingPin} {
 		for _, p := range s.pins(e.Folder, state) {
-			rest, isMoved := strings.CutPrefix(p.paths[len(p.paths)-1], s.core.PathWithin(e.Folder, from))
+			rest, isMoved := strings.CutPrefix(p.paths[len(p.paths)-1], old)
 			if !isMoved || rest != "" && rest[0] != '/' {
 				continue
 			} else if e.Vacated() && state == standingPin { // Its own person has moved it.
@@ -94,14 +107,61 @@ func (s *Keeper) followMove(e tree.File, from *wire.Place) {
 	}
 }
 
-func (s *Keeper) seekHeirs(f *tree.Folder) {
-	if s.seeking[f] || len(s.pins(f, waitingPin)) == 0 {
+// waiting finds a folder's waiting pins by path, so that a new name costs nothing for the others. The index says whether one still waits.
+type waiting struct {
+	byPath map[string]map[uint64]bool // Each is under its paths, and under the directories above them.
+	due    map[uint64]bool            // About to be looked at.
+}
+
+func (s *Keeper) waitingIn(f *tree.Folder) *waiting {
+	if s.waiting[f] == nil {
+		s.waiting[f] = &waiting{byPath: map[string]map[uint64]bool{}, due: map[uint64]bool{}}
+		for _, p := range s.pins(f, waitingPin) {
+			s.awaitHeir(f, s.waiting[f], p)
+		}
+	}
+	return s.waiting[f]
+}
+
+func (s *Keeper) awaitHeir(f *tree.Folder, w *waiting, p pin) {
+	for path := range p.pathsAndAbove {
+		if w.byPath[path] == nil {
+			w.byPath[path] = map[uint64]bool{}
+		}
+		w.byPath[path][p.id] = true
+	}
+	s.seekHeir(f, w, p.id)
+}
+
+func (p pin) pathsAndAbove(yield func(string) bool) {
+	for _, path := range p.paths {
+		for end := len(path); end > 0; end = strings.LastIndexByte(path[:end], '/') {
+			if !yield(path[:end]) {
+				return
+			}
+		}
+	}
+}
+
+func (s *Keeper) endPin(f *tree.Folder, state uint64, p pin) {
+	s.index.Delete(s.tables.Evicted.In(f, state, p.id))
+	if w := s.waiting[f]; w != nil && state == waitingPin {
+		for path := range p.pathsAndAbove {
+			if delete(w.byPath[path], p.id); len(w.byPath[path]) == 0 {
+				delete(w.byPath, path)
+			}
+		}
+	}
+}
+
+func (s *Keeper) seekHeir(f *tree.Folder, w *waiting, id uint64) {
+	isReviewDue := len(w.due) > 0
+	if w.due[id] = true; isReviewDue {
 		return
 	}
-	s.seeking[f] = true
 	s.core.Review(func() {
 		var chosen []string
-		s.core.Locked(func() { chosen = s.pinHeirs(f) })
+		s.core.Locked(func() { chosen = s.pinHeirs(f, w) })
 		for _, name := range chosen {
 			_ = s.recordPins(name, nil) // Only a lost index would miss it.
 		}
@@ -109,18 +169,20 @@ func (s *Keeper) seekHeirs(f *tree.Folder) {
 }
 
 // pinHeirs returns their names in pinsDir.
-func (s *Keeper) pinHeirs(f *tree.Folder) (chosen []string) {
-	delete(s.seeking, f)
-	if !slices.Contains(s.core.Folders(), f) {
+func (s *Keeper) pinHeirs(f *tree.Folder, w *waiting) (chosen []string) {
+	due := slices.Sorted(maps.Keys(w.due))
+	if w.due = map[uint64]bool{}; !slices.Contains(s.core.Folders(), f) {
+		delete(s.waiting, f)
 		return nil
 	}
-	for _, p := range s.pins(f, waitingPin) {
+	for _, id := range due {
+		p := pin{id, s.pathsOf(f, waitingPin, id)}
 		for _, path := range p.paths {
 			e := s.at(f, path)
 			if !e.Exists() || !e.Alive() {
 				continue
 			}
-			s.index.Delete(s.tables.Evicted.In(f, waitingPin, p.id))
+			s.endPin(f, waitingPin, p)
 			s.core.SetKeep(e.Key, entry.Keep_PINNED)
 			if s.notePinned(e); e.Saved.GetPartial() {
 				s.core.Download(s.core.Get(e.Key))

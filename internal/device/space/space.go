@@ -114,7 +114,7 @@ type Keeper struct {
 	reservedBytes int64
 	admitted      map[*atomic.Int64]int64 // The most that each large one takes, by its count of bytes fetched.
 	lastUse       map[tree.Key]int64
-	seeking       map[*tree.Folder]bool // Those whose waiting pins are about to be looked at.
+	waiting       map[*tree.Folder]*waiting
 	starvations   uint64
 	rekeeps       uint64 // Moves that changed what is kept. A walk may miss those that come during it.
 	tooLittle     int64  // No file that is starved would fit in this much room.
@@ -127,7 +127,7 @@ func New(cfg Config) *Keeper {
 	s := &Keeper{
 		core: cfg.Core, downloads: cfg.Downloads, disk: cfg.Disk, index: cfg.Index, store: cfg.Store, clock: cfg.Clock, tables: cfg.Tables,
 		budget: cfg.Budget, storedBytes: stored, recordedBytes: stored, tooLittle: math.MinInt64, rebalance: outbox.NewSignal(),
-		reserved: map[tree.Key]int64{}, admitted: map[*atomic.Int64]int64{}, lastUse: map[tree.Key]int64{}, seeking: map[*tree.Folder]bool{},
+		reserved: map[tree.Key]int64{}, admitted: map[*atomic.Int64]int64{}, lastUse: map[tree.Key]int64{}, waiting: map[*tree.Folder]*waiting{},
 		evictor:  evictor{fetching: map[tree.Key]int{}, parts: map[tree.Key]int64{}, unmeasured: map[tree.Key]struct{}{}, gushing: outbox.NewSignal()},
 		pressure: pressure{demands: make(chan demand), stopped: make(chan struct{})},
 	}
