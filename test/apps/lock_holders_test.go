@@ -59,6 +59,23 @@ func TestAFlockOnAFileThatWasSavedByRenameOutlastsALostIndex(t *testing.T) {
 	require.Equal(t, "free", sh(t, a, "flock -w 60 job echo free"))
 }
 
+func TestAFlockFollowsAFileThatIsRotatedAfterALostIndex(t *testing.T) {
+	bed, a, _ := pair(t)
+	a.Write("log", "1")
+	bed.Sync()
+	startSession(t, a, "bash", "echo answered").do("exec 9<log; flock 9")
+	bed.Kill(a.Name)
+	require.NoError(t, os.RemoveAll(filepath.Join(a.State, "index")))
+	bed.Restart(a.Name)
+	a.Wait()
+	sh(t, a, "mv log log.1; echo 2 >log")
+	bed.Sync()
+	bed.Kill(a.Name)
+	bed.Restart(a.Name)
+	a.Wait()
+	require.Equal(t, "free\ntaken", sh(t, a, "for f in log log.1; do flock -n $f echo free || echo taken; done"))
+}
+
 func TestARestartSpreadsNoFlockToARotatedFile(t *testing.T) {
 	bed, a, _ := pair(t)
 	a.Write("log", "1")

@@ -32,6 +32,16 @@ func (c *Core) NameOf(number Node) (directory Node, name string) {
 	return 0, ""
 }
 
+// KnowsOtherLineage takes an Attr.Rebuilt, and reports whether this index has that file under another lineage.
+func (c *Core) KnowsOtherLineage(rebuilt Lineage) bool {
+	c.mu.Lock()
+	defer c.unlock()
+	return slices.ContainsFunc(c.all, func(f *folder) bool {
+		e := c.get(key{f, ^uint64(rebuilt)})
+		return e != nil && (e.exists() || !f.Rebuilding) && e.Lineage != uint64(rebuilt)
+	})
+}
+
 // HoldOpenDrafts keeps the next start from taking them for torn, since their programs go on writing. Databases recover as ever.
 func (c *Core) HoldOpenDrafts() {
 	c.mu.Lock()

@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strconv"
+	"strings"
 
 	"vouch/internal/device/filelock"
 	"vouch/internal/device/tether"
@@ -46,8 +47,7 @@ func (s *locks) bequeath() {
 }
 
 // inherit takes up the locks that earlier clients left. Those of this connection go on as they were. The others are under no handle.
-// Each also holds the lineage that its bequest's text names, in case the index is new.
-func (s *locks) inherit() {
+func (s *locks) inherit(core vfs.Heir) {
 	var seconds []func()
 	for i, b := range tether.Bequests(s.memory) {
 		held, t := b.Lock, tenancy{file: b.On, process: b.Process, opener: b.Opener}
@@ -65,8 +65,7 @@ func (s *locks) inherit() {
 			continue
 		}
 		s.takeUp(held, t, b.Name())
-		text, _ := os.ReadFile(filepath.Join(s.memory, b.Name()))
-		if rebuilt, _ := strconv.ParseUint(string(text), 16, 64); rebuilt != 0 {
+		if rebuilt := secondLineage(core, filepath.Join(s.memory, b.Name())); rebuilt != 0 {
 			held = filelock.Lock{File: rebuilt, Owner: filelock.Owner{ID: math.MaxInt64 - uint64(i), Flock: b.Owner.Flock}, Mode: b.Mode, Last: b.Last}
 			if t.bequest == "" {
 				t.bequest, t.isOver = b.Name(), func(rival int) bool {
@@ -85,6 +84,25 @@ func (s *locks) inherit() {
 		takeUp()
 	}
 	s.bequeath()
+}
+
+// secondLineage returns the lineage that a bequest's text names, if the index has been new since the lock was taken. In an index that
+// is as it was, that can only be another file's. The text records the finding, since the file may then be moved, and take that lineage along.
+func secondLineage(core vfs.Heir, bequest string) uint64 {
+	const inUse = " in use"
+	text, _ := os.ReadFile(bequest)
+	number, isInUse := strings.CutSuffix(string(text), inUse)
+	rebuilt, _ := strconv.ParseUint(number, 16, 64)
+	if rebuilt == 0 || isInUse {
+		return rebuilt
+	} else if core.KnowsOtherLineage(vfs.Lineage(rebuilt)) {
+		return 0
+	}
+	if file, err := os.OpenFile(bequest, os.O_WRONLY|os.O_APPEND, 0); err == nil { // It may just have ended.
+		_, _ = file.WriteString(inUse)
+		_ = file.Close()
+	}
+	return rebuilt
 }
 
 func (s *locks) takeUp(held filelock.Lock, t tenancy, bequest string) {

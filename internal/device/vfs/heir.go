@@ -24,6 +24,7 @@ const Reopened = 1 << 30
 type Heir interface {
 	NodeAt(directory Node, name string) (Attr, bool)
 	NameOf(Node) (directory Node, name string)
+	KnowsOtherLineage(rebuilt Lineage) bool
 	HoldOpenDrafts()
 	Revive(number, directory Node, name string, lookups uint64, isSame func(now Attr, hasDraft bool) bool) bool
 	Reopen(number Handle, node Node, opener Process, flags int) error

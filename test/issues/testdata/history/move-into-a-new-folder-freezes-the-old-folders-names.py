@@ -10,6 +10,8 @@ import subprocess
 from net import Child, Cluster, T, get, sh, until, verdict
 
 NAMES, CONTROL = 14000, os.environ.get("CONTROL") == "1"
+CROWD = ["ls", "mv $OLD/mine.txt .", "mv frame3 $OLD", "mkdir d", "ln -s d link", "echo new >new", "rm frame9",
+         "python3 -c 'import os, sys\ntry: os.rename(\"live\", \"x\", src_dir_fd=os.open(sys.argv[1], os.O_PATH))\nexcept OSError as e: assert e.errno == 18' $OLD"]
 
 
 def fill(top):
@@ -33,7 +35,11 @@ def test():
         assert dev1.wait(120) and dev2.wait() and look(dev2)[0] == "release 1"
         dev2.slow("500kbit"); c.admin("member", "add", "film", "dev2")
         assert until(lambda: "film" in os.listdir(dev2.mount), 30) is not None
-        subprocess.Popen(["true"] if CONTROL else ["mv", dev2.shared + "/mine.txt", dev2.mount + "/film/yours.txt"], stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
+        crowd = []
+        if os.environ.get("HOW") == "crowd":
+            crowd = [subprocess.Popen(line, shell=True, cwd=dev2.mount + "/film", env={**os.environ, "OLD": dev2.shared}, stdout=subprocess.DEVNULL) for line in CROWD]
+        else:
+            subprocess.Popen(["true"] if CONTROL else ["mv", dev2.shared + "/mine.txt", dev2.mount + "/film/yours.txt"], stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
         assert until(lambda: os.listdir(dev2.state + "/files/film"), 60) is not None, "the list did not begin to come"
         sh("mv live previous; mv next live; echo 1234 >> notes.txt; rm old.txt; sleep 0.5; echo 'release 2 is live' > status/DONE", cwd=dev1.shared)
         assert dev1.wait() and until(lambda: get(dev2.shared + "/status/DONE"), 40) is not None, "the marker never came"
@@ -41,7 +47,8 @@ def test():
         assert dev2.status()["connected"] and len(os.listdir(dev2.state + "/files/film")) < NAMES, "dev2 is offline, or has the whole list already"
         want = ["release 2 is live", "release 2", "7", ""]
         if first == want:
-            return True, "the marker came with the new release"
+            failed = [program.args for program in crowd if program.wait(300)]
+            return not failed, f"these failed: {failed}" if failed else "the marker came with the new release"
         until(lambda: look(dev2) == want, 90, 0.2)
         return False, f"for {T() - began:.0f} s after the marker, the connected dev2 gave {first} in place of {want}"
 
