@@ -13,4 +13,4 @@ Waiting in `opendir`, which holds no lock, was not taken: a lookup waits too, an
 
 **Tests.** `TestALockedDirectoryHoldsUpOnlyItsOwnNotices`, and `history/listing-a-new-folder-freezes-another-folders-names`.
 
-**Still open.** `mv old/x new/y` locks the old directory too while it waits for the new folder, so that directory's own names stay cached. `history/move-into-a-new-folder-freezes-the-old-folders-names` is marked.
+[A move into the new folder](a-move-into-a-new-folder-froze-the-old-directory.md) froze the directory that it left.

@@ -5,11 +5,13 @@ Meanwhile dev1 publishes a release in `shared`: mv live previous; mv next live; 
 Once dev2 reads the marker, live/scene.txt must be the new one. CONTROL=1: nobody moves a file.
 """
 import os
+import signal
 import subprocess
+import sys
 
 from net import Child, Cluster, T, get, sh, until, verdict
 
-NAMES, CONTROL = 14000, os.environ.get("CONTROL") == "1"
+NAMES, CONTROL, HOW = 14000, os.environ.get("CONTROL") == "1", os.environ.get("HOW")
 CROWD = ["ls", "mv $OLD/mine.txt .", "mv frame3 $OLD", "mkdir d", "ln -s d link", "echo new >new", "rm frame9",
          "python3 -c 'import os, sys\ntry: os.rename(\"live\", \"x\", src_dir_fd=os.open(sys.argv[1], os.O_PATH))\nexcept OSError as e: assert e.errno == 18' $OLD"]
 
@@ -28,6 +30,10 @@ def look(dev):
 def test():
     with Cluster(2, metas=1, blocks=3, gateways=1, shards=2) as c:
         dev1, dev2 = c.devs
+        if HOW in ("hidden", "hidden mv"):  # The client may not inspect programs, as under Yama.
+            dev2.kill(signal.SIGTERM)
+            dev2.argv = ["setpriv", "--bounding-set", "-sys_ptrace", *dev2.argv]
+            assert dev2.start() is not None
         c.admin("folder", "create", "film"); c.admin("member", "add", "film", "dev1")
         assert until(lambda: os.path.isdir(dev1.mount + "/film"), 30) is not None
         sh("mkdir live next status; echo 1 > mine.txt; echo 'release 1' > live/scene.txt; echo 'release 2' > next/scene.txt; echo 1 > notes.txt; echo 1 > old.txt", cwd=dev1.shared)
@@ -36,10 +42,11 @@ def test():
         dev2.slow("500kbit"); c.admin("member", "add", "film", "dev2")
         assert until(lambda: "film" in os.listdir(dev2.mount), 30) is not None
         crowd = []
-        if os.environ.get("HOW") == "crowd":
+        if HOW == "crowd":
             crowd = [subprocess.Popen(line, shell=True, cwd=dev2.mount + "/film", env={**os.environ, "OLD": dev2.shared}, stdout=subprocess.DEVNULL) for line in CROWD]
         else:
-            subprocess.Popen(["true"] if CONTROL else ["mv", dev2.shared + "/mine.txt", dev2.mount + "/film/yours.txt"], stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
+            mover = [sys.executable, "-c", "import os, sys; os.rename(*sys.argv[1:])"] if HOW == "hidden" else ["mv"]
+            subprocess.Popen(["true"] if CONTROL else [*mover, dev2.shared + "/mine.txt", dev2.mount + "/film/yours.txt"], stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
         assert until(lambda: os.listdir(dev2.state + "/files/film"), 60) is not None, "the list did not begin to come"
         sh("mv live previous; mv next live; echo 1234 >> notes.txt; rm old.txt; sleep 0.5; echo 'release 2 is live' > status/DONE", cwd=dev1.shared)
         assert dev1.wait() and until(lambda: get(dev2.shared + "/status/DONE"), 40) is not None, "the marker never came"

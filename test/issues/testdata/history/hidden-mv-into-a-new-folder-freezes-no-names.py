@@ -1,0 +1,7 @@
+#!/usr/bin/env python3
+"""The client may not inspect the mv that moves a file into a new folder. Needs root."""
+import os
+import runpy
+
+os.environ["HOW"] = "hidden mv"
+runpy.run_path(os.path.join(os.path.dirname(os.path.abspath(__file__)), "move-into-a-new-folder-freezes-the-old-folders-names.py"), run_name="__main__")
