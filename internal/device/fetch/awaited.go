@@ -21,11 +21,30 @@ func IsAwaited(ctx context.Context) bool {
 	}
 }
 
-type patientKey struct{}
+// Patience is how a read's fetches take an outage. Those that have any wait out one of a minute.
+type Patience int
 
-// Patient has fetches wait out a short outage. It is for reads of a file that was opened ahead of its download:
-// their program has no other revision to go back to.
-func Patient(ctx context.Context) context.Context { return context.WithValue(ctx, patientKey{}, true) }
+const (
+	// Impatient fetches fail once the device counts as offline.
+	Impatient Patience = iota
+	// UnderWay is that of a file on demand, of which its program has read a part while connected.
+	UnderWay
+	// Arriving is that of a file that was opened ahead of its download. Its program has no other revision to go back to.
+	Arriving
+)
 
-// IsPatient reports a context that came from Patient.
-func IsPatient(ctx context.Context) bool { return ctx.Value(patientKey{}) != nil }
+type patienceKey struct{}
+
+// With gives it to the fetches under a context.
+func (p Patience) With(ctx context.Context) context.Context {
+	return context.WithValue(ctx, patienceKey{}, p)
+}
+
+// PatienceOf returns what With gave.
+func PatienceOf(ctx context.Context) Patience {
+	p, _ := ctx.Value(patienceKey{}).(Patience)
+	return p
+}
+
+// IsPatient reports whether a context has any.
+func IsPatient(ctx context.Context) bool { return PatienceOf(ctx) != Impatient }

@@ -6,6 +6,7 @@ import (
 	"os"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -25,6 +26,8 @@ type handle struct {
 	parted      *orphan       // The name that sync has taken from its inode, which had others.
 	kept        *keptDatabase // Set if its program knows that by its old name.
 	synchronous bool          // Each write through it is synced.
+
+	hasReadOnline atomic.Bool
 
 	// These are for one that has been released, and awaits its programs' fate.
 	released time.Time
@@ -241,7 +244,9 @@ func (c *Core) read(ctx context.Context, number Handle, data []byte, offset int6
 			isHeard = number.IsWatched() || h.HasMisread()
 			if w, err = n.work, c.openBytes(n); w == nil && n.version != nil {
 				if version = n.version.Retain(); version.Manifest().Partial && c.savedOf(n).GetComing() {
-					ctx = fetch.Patient(ctx)
+					ctx = fetch.Arriving.With(ctx)
+				} else if version.Manifest().Partial && h.hasReadOnline.Load() {
+					ctx = fetch.UnderWay.With(ctx)
 				}
 				if e := c.sharedName(n); e != nil && version.Manifest().Partial {
 					c.cfg.Downloads.Fetched(e.folder.Id, e.Remote)
@@ -259,7 +264,7 @@ func (c *Core) read(ctx context.Context, number Handle, data []byte, offset int6
 			return 0, syscall.EIO // Its only content was a draft that has been set aside.
 		}
 		if err == nil {
-			if isHeard {
+			if h.hasReadOnline.CompareAndSwap(false, c.Connected()); isHeard {
 				c.locked(func() { c.intent.Read(&h.Handle, offset, offset+int64(count), intoCache) })
 			}
 			return count, nil

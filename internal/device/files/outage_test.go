@@ -37,6 +37,32 @@ func TestAFileOpenedAheadOfItsDownloadIsReadThroughAShortOutage(t *testing.T) {
 	})
 }
 
+func TestOnlyAReadOnDemandThatIsUnderWayWaitsOutAnOutage(t *testing.T) {
+	inBubble(t, func(t *testing.T, s *servers) {
+		a, film := s.join("a"), noise(1, 8*wire.BlockSize)
+		a.write("film", film)
+		time.Sleep(time.Minute)
+		_, err := a.Evict(a.full("film"), nil)
+		require.NoError(t, err)
+		a.outage = make(chan struct{})
+		begun, other := a.open("film", os.O_RDONLY), a.open("film", os.O_RDONLY)
+		defer begun.close()
+		defer other.close()
+		_, err = a.Read(t.Context(), begun.handle, make([]byte, 1), 0)
+		require.NoError(t, err)
+		a.disconnect()
+		defer time.AfterFunc(10*time.Second, func() {
+			a.connect()
+			close(a.outage)
+		}).Stop()
+		_, err = a.Read(t.Context(), other.handle, make([]byte, 1), 7*wire.BlockSize)
+		require.ErrorIs(t, err, syscall.EIO)
+		text, err := begun.readAll()
+		require.NoError(t, err)
+		require.Equal(t, briefly(film), briefly(text))
+	})
+}
+
 func TestAFailedReadMakesNoConflictCopyOnceItsBytesAreRead(t *testing.T) {
 	const page = 4096
 	for name, c := range map[string]struct {

@@ -94,8 +94,8 @@ func (s *Supply) Fetch(ctx context.Context, name content.Name, hash wire.Hash, s
 
 // FetchPart is Fetch for a part of a block. It leaves a file that is being downloaded to that, and a rebuild to look on the disk first.
 func (s *Supply) FetchPart(ctx context.Context, request *wire.PartRequest) (part *wire.Part) {
-	if servers, givesParts := s.remote.(fetch.Parts); givesParts && !s.isRebuilding(request.Folder) && !fetch.IsPatient(ctx) && s.core.Connected() {
-		part, _ = servers.Part(ctx, request) // Asking for the whole block says what is wrong.
+	if servers, givesParts := s.remote.(fetch.Parts); givesParts && !s.isRebuilding(request.Folder) && fetch.PatienceOf(ctx) != fetch.Arriving && s.core.Connected() {
+		part, _ = servers.Part(fetch.Impatient.With(ctx), request) // Asking for the whole block waits, or says what is wrong.
 	}
 	return part
 }

@@ -22,6 +22,9 @@ const outageGrace = 3 * time.Second
 // application better than a read that never returns.
 const longestRefusal = 20 * time.Second
 
+// longestOutage takes its place for a read that is under way. It is a minute, and time to connect again.
+const longestOutage = 70 * time.Second
+
 var (
 	errPaused  = errors.New("syncing is paused: run `vouch resume`")
 	errOffline = errors.New("the servers cannot be reached")
@@ -32,7 +35,7 @@ type reach struct {
 	mu     sync.Mutex
 	online context.Context // Ends, with the reason, when the servers count as gone.
 	end    context.CancelCauseFunc
-	// expected outlasts online until an outage is longestRefusal old, if that broke a connection.
+	// expected outlasts online until an outage is longestOutage old, if that broke a connection.
 	expected context.Context
 	despair  context.CancelCauseFunc
 	grace    *time.Timer // Runs during an outage.
@@ -126,7 +129,7 @@ func (r *reach) doubt() {
 			r.end(why)
 		}
 		if r.welcomed {
-			grace.Reset(longestRefusal - outageGrace)
+			grace.Reset(longestOutage - outageGrace)
 		} else {
 			r.despair(why)
 		}
@@ -152,24 +155,28 @@ func (r *reach) whenHopeless(do func(why error)) (stop func() bool) {
 }
 
 // patience runs from a call's first failure: its time on a slow link before that is none, and nor is a wait in line.
-type patience struct{ since atomic.Pointer[time.Time] }
+type patience struct {
+	since     atomic.Pointer[time.Time]
+	isPatient bool
+}
 
 func (p *patience) endsWith(refusal *rpc.Error) bool {
 	if refusal.Code == rpc.Overloaded && refusal.Reason != wire.Leaderless {
 		return false
 	}
 	p.since.CompareAndSwap(nil, new(time.Now()))
-	return time.Since(*p.since.Load()) > longestRefusal
+	lasted := time.Since(*p.since.Load())
+	return lasted > longestOutage || lasted > longestRefusal && !p.isPatient
 }
 
 // whileOnline makes a call that gives up once the device is offline or paused,
 // or the servers behind its gateway have been failing for long.
 func whileOnline[Reply any](ctx context.Context, r *reach, call func(context.Context) (Reply, error)) (Reply, error) {
-	var p patience
+	p := patience{isPatient: fetch.IsPatient(ctx)}
 	ctx, giveUp := context.WithCancelCause(ctx)
 	defer giveUp(nil)
 	when := r.whenOffline
-	if fetch.IsPatient(ctx) {
+	if p.isPatient {
 		when = r.whenHopeless
 	}
 	defer when(giveUp)()

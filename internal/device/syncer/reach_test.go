@@ -41,8 +41,18 @@ func TestACallOutlastsAnOverloadButNotTheLackOfALeader(t *testing.T) {
 	}
 }
 
+func TestAPatientCallOutlastsAMinuteOfFailures(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		p, failure := patience{isPatient: true}, &rpc.Error{Code: rpc.Unavailable}
+		for _, ends := range []bool{false, false, true} {
+			require.Equal(t, ends, p.endsWith(failure))
+			time.Sleep(time.Minute)
+		}
+	})
+}
+
 func TestAPatientCallWaitsOutAShortOutage(t *testing.T) {
-	const answer = time.Minute
+	const answer = 2 * time.Minute
 	outage := func(r *reach) {
 		r.set(link.Status{Connected: true})
 		r.welcome()
@@ -54,9 +64,10 @@ func TestAPatientCallWaitsOutAShortOutage(t *testing.T) {
 		ordinary, patient time.Duration
 	}{
 		"never connected": {func(*reach) {}, outageGrace, outageGrace},
-		"a long outage":   {outage, outageGrace, longestRefusal},
+		"a long outage":   {outage, outageGrace, longestOutage},
 		"paused in one":   {func(r *reach) { outage(r); r.pause() }, outageGrace, 15 * time.Second},
 		"two short ones":  {func(r *reach) { outage(r); outage(r); r.set(link.Status{Connected: true}) }, outageGrace, answer},
+		"one of a minute": {func(r *reach) { outage(r); time.Sleep(45 * time.Second); r.set(link.Status{Connected: true}) }, outageGrace, answer},
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
@@ -69,7 +80,7 @@ func TestAPatientCallWaitsOutAShortOutage(t *testing.T) {
 					}()
 					return lasted
 				}
-				ordinary, patient := call(t.Context()), call(fetch.Patient(t.Context()))
+				ordinary, patient := call(t.Context()), call(fetch.Arriving.With(t.Context()))
 				c.play(r)
 				require.Equal(t, c.ordinary, <-ordinary)
 				require.Equal(t, c.patient, <-patient)
