@@ -273,6 +273,15 @@ func (a *adapter) keepNamed(directory vfs.Node, name string) func() {
 	return func() {}
 }
 
+// followSync runs after a notice about a node, since sync may have taken the name that the ledger has for it. The walker sees to directories.
+func (a *adapter) followSync(node vfs.Node) {
+	if directory, name := a.known.FileName(node); name != "" {
+		if attr, _ := a.core.NodeAt(directory, name); attr.Node != node {
+			a.noteName(node)
+		}
+	}
+}
+
 // noteName gives the ledger, which has one name for each node, one that still leads there.
 func (a *adapter) noteName(node vfs.Node) {
 	if directory, name := a.core.NameOf(node); name != "" {

@@ -168,6 +168,13 @@ func (v *invalidator) sendNotices(l *loop, paths *walker) {
 		for _, n := range nodes {
 			v.sendPastReads(l, n)
 		}
+		if len(nodes) > 0 {
+			v.dropping.Go(func() {
+				for _, n := range nodes {
+					l.adapter.followSync(n.node)
+				}
+			})
+		}
 		for _, directory := range moves {
 			paths.visit(directory)
 		}

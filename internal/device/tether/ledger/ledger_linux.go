@@ -150,6 +150,16 @@ func (l *Ledger) Lookup(directory vfs.Node, name string) (_ Name, found bool) {
 	return Name{vfs.Node(newest.number), directory, name, newest.stamp, newest.kind == directoryName, newest.count}, newest.kind != free
 }
 
+// FileName returns where the kernel last found a node that is no directory. The name is empty otherwise.
+func (l *Ledger) FileName(node vfs.Node) (directory vfs.Node, name string) {
+	l.withName(node, func(r *record) {
+		if r.kind == plainName {
+			directory, name = vfs.Node(r.parent), string(r.name())
+		}
+	})
+	return directory, name
+}
+
 // Shown notes a node's latest attributes.
 func (l *Ledger) Shown(attr vfs.Attr) {
 	l.withName(attr.Node, func(r *record) { r.stamp = attr.Stamp() })

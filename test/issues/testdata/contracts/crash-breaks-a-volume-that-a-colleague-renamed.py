@@ -1,0 +1,22 @@
+#!/usr/bin/env python3
+"""A container has one file of the folder as a volume. A colleague renames the file. Then the client is killed, and started again.
+
+docs/farms.md: volumes go on. CONTROL=1: the colleague does nothing.
+"""
+from boxes import Box, hand_over
+from field import *
+
+
+def test(demo, node, colleague):
+    node.sh("echo scene > scene.txt")
+    demo.settle()
+    box = Box(demo, "--bind", node / "scene.txt", "/scene.txt")
+    given(box.sh("cat /scene.txt") == (0, "scene"), "the volume does not work")
+    colleague.sh("true" if CONTROL else "mv scene.txt final.txt")
+    demo.settle()
+    hand_over(node, signal.SIGKILL)
+    expect(until(lambda: box.sh("cat /scene.txt") == (0, "scene"), 10), f"10 s later the container still gets: {box.sh('cat /scene.txt')}")
+    return "the volume went on"
+
+
+main(test)
