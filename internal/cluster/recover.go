@@ -23,6 +23,7 @@ const (
 
 // Recover makes the stopped groups go on with the servers that answer, and tells of its steps. It may be repeated.
 // The control group goes first, so that no shard takes a device's queued work before that device knows to check it.
+// It admits no device until the decisions on access have been repeated.
 func (a *Admin) Recover(ctx context.Context, tell func(string)) error {
 	ctx, cancel := context.WithTimeout(ctx, recoveryTimeout)
 	defer cancel()
@@ -38,7 +39,7 @@ func (a *Admin) Recover(ctx context.Context, tell func(string)) error {
 	stopped := leaderless(a.Meta.Map(), statuses)
 	if len(stopped) == 0 && a.isUnvouched(ctx) {
 		return a.Meta.Record(ctx, &wire.AuditNote{Action: "go on without the block servers' word, accepting loss", GoingBack: true})
-	} else if len(stopped) == 0 {
+	} else if len(stopped) == 0 && !a.isClosed(ctx) {
 		return errors.New("no group is waiting for a missing disk; see 'vouch admin cluster status'")
 	}
 	var remaining []string
@@ -49,22 +50,33 @@ func (a *Admin) Recover(ctx context.Context, tell func(string)) error {
 			remaining = append(remaining, status.Server)
 		}
 	}
-	if stopped[0] == wire.ControlGroup {
-		if err := a.override(ctx, &wire.RaftOverride{Servers: remaining, Groups: stopped[:1]}); err != nil {
+	if slices.Contains(stopped, wire.ControlGroup) {
+		if err := a.override(ctx, &wire.RaftOverride{Servers: remaining, Groups: stopped[:1], Closes: true}); err != nil {
 			return err
 		}
 		tell("The control group goes on.")
-		if all, _, _, err := a.gatherDecisions(ctx, nil); err == nil { // Repeat reports any failure.
-			_ = a.repeatAccess(ctx, all, "", tell) // Before the shards serve anyone.
-		}
 		stopped = stopped[1:]
 	}
-	note := &wire.AuditNote{Action: "recover metadata, accepting loss, with " + strings.Join(remaining, ", "), GoingBack: len(stopped) > 0}
+	all, _, _, err := a.gatherDecisions(ctx, nil) // Repeat reports each failure that is passed over here.
+	if err == nil {
+		err = a.repeatRestrictions(ctx, all, "", tell)
+	}
+	if err != nil && a.isClosed(ctx) {
+		return fmt.Errorf("no device gets in until lost revocations have been repeated, so run this again: %w", err)
+	}
+	_, _ = a.repeatSignIn(ctx, all), a.repeatRemovals(ctx, all, tell)
+	note := &wire.AuditNote{Action: "recover metadata, accepting loss, with " + strings.Join(remaining, ", "), GoingBack: len(stopped) > 0, Reopens: true}
 	if err := a.Meta.Record(ctx, note); err != nil || len(stopped) == 0 {
 		return err
 	}
 	clock.Sleep(ctx, gatewayLease)
 	return a.override(ctx, &wire.RaftOverride{Servers: remaining, Groups: stopped})
+}
+
+// isClosed is true in doubt.
+func (a *Admin) isClosed(ctx context.Context) bool {
+	overview, err := a.Meta.Overview(ctx)
+	return err != nil || overview.Alarms.GetClosed()
 }
 
 // isUnvouched tries a change that does nothing.

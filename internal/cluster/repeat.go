@@ -110,9 +110,16 @@ func (a *Admin) checkWaiver(ctx context.Context, orders []*decisions.Order, name
 	return err
 }
 
-// repeatAccess sends the latest first, so that nothing which was lifted or taken back holds for a moment.
-// A rollback that this shows raises the alarm in the name of keeper, if there is one.
 func (a *Admin) repeatAccess(ctx context.Context, all []*wire.Decision, keeper string, tell func(string)) error {
+	if err := a.repeatRestrictions(ctx, all, keeper, tell); err != nil {
+		return err
+	}
+	return errors.Join(a.repeatSignIn(ctx, all), a.repeatRemovals(ctx, all, tell))
+}
+
+// repeatRestrictions sends the latest first, so that nothing which was lifted or taken back holds for a moment.
+// A rollback that this shows raises the alarm in the name of keeper, if there is one.
+func (a *Admin) repeatRestrictions(ctx context.Context, all []*wire.Decision, keeper string, tell func(string)) error {
 	count := 0
 	for _, part := range slices.Backward(slices.Collect(slices.Chunk(decisions.Restrictions(all), wire.MaxChangeItems))) {
 		lost, err := a.Meta.Restrict(ctx, part, keeper)
@@ -129,7 +136,7 @@ func (a *Admin) repeatAccess(ctx context.Context, all []*wire.Decision, keeper s
 	if count > 0 {
 		tell(fmt.Sprintf("Repeated decisions on devices and members: %d. 'vouch admin audit' shows them.", count))
 	}
-	return errors.Join(a.repeatSignIn(ctx, all), a.repeatRemovals(ctx, all, tell))
+	return nil
 }
 
 func (a *Admin) history(ctx context.Context, folder uint64) (decisions.History, error) {

@@ -14,6 +14,10 @@ func (r *Report) judgeGoingBack(alarms *wire.Alarms, known bool) {
 		r.add(Rollbacks, device, "the servers have lost %s, says %s, as when all their disks are rolled back. "+
 			"Run 'vouch admin decisions repeat', redo other changes as after a restore, and then run 'vouch admin device clear %[2]s'", lost, told.Device)
 	}
+	if alarms.GetClosed() {
+		r.Counts[Rollbacks] = Exactly(1)
+		r.add(Rollbacks, "", "a recovery has not finished, and no device gets in until it has. Run 'vouch admin cluster recover --accept-loss' again")
+	}
 	if since := alarms.GetUnkeptSinceNs(); since != 0 {
 		r.Counts[UnkeptDecisions] = Exactly(1)
 		r.add(UnkeptDecisions, "", "a restore would forget what administrators have decided since %s. Run 'vouch admin decisions keep' where the backups are, "+

@@ -3,6 +3,7 @@ package meta
 import (
 	"context"
 
+	"vouch/internal/identity"
 	"vouch/internal/meta/control"
 	"vouch/internal/meta/formats"
 	"vouch/internal/meta/kv"
@@ -15,7 +16,12 @@ const restrictionsSubject = "restrictions 1"
 // access signs the restrictions, which come back through devices.
 func (s *Server) access(ctx context.Context, conn *rpc.Conn, request *wire.AccessRequest) (*wire.AccessReply, error) {
 	request.NowNs = s.now().UnixNano()
-	reply, err := controlRead(s, control.Access)(ctx, conn, request)
+	reply, err := controlRead(s, func(r kv.Reader, request *wire.AccessRequest) (*wire.AccessReply, error) {
+		if err := control.CheckOpen(r); err != nil && conn.Peer().Role == identity.Gateway {
+			return nil, err
+		}
+		return control.Access(r, request)
+	})(ctx, conn, request)
 	if err != nil || len(reply.Restrictions.Restrictions) == 0 {
 		return reply, err
 	}

@@ -56,7 +56,7 @@ func (s *Server) ping(ctx context.Context, server *wire.Server) error {
 
 // markRecovery tells the control group that it has gone back, which only its terms and the maps that servers keep can show.
 func (s *Server) markRecovery(ctx context.Context) error {
-	seen := &wire.Recovery{Era: s.host.Era(wire.ControlGroup), Map: s.host.Map()}
+	seen := &wire.Recovery{Era: s.host.Era(wire.ControlGroup), Map: s.host.Map(), Closes: s.host.Closes()}
 	if checked := s.control.checked.Load(); seen.Era == checked.GetEra() && seen.Map == checked.GetMap() {
 		return nil
 	}

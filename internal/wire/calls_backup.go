@@ -23,10 +23,10 @@ var (
 
 // The calls by which administrators copy the log of decisions out, and repeat what the cluster has lost of it.
 var (
-	MetaDecisions = rpc.NewCall[DecisionsRequest, Decisions](340, "meta.decisions", identity.Admin).Bulk()
-	MetaKeeping   = rpc.NewCall[Keeping, Keeping](341, "meta.keeping", identity.Admin)
+	MetaDecisions = rpc.NewCall[DecisionsRequest, Decisions](340, "meta.decisions", identity.Admin, identity.Meta).Bulk()
+	MetaKeeping   = rpc.NewCall[Keeping, Keeping](341, "meta.keeping", identity.Admin, identity.Meta)
 	MetaOrder     = rpc.NewCall[Order, Empty](342, "meta.order", identity.Admin)
-	MetaRestrict  = rpc.NewCall[Restrictions, Restrictions](343, "meta.restrict", identity.Admin).Bulk()
+	MetaRestrict  = rpc.NewCall[Restrictions, Restrictions](343, "meta.restrict", identity.Admin, identity.Meta).Bulk()
 	MetaUndoing   = rpc.NewCall[Undoing, Empty](344, "meta.undoing", identity.Admin)
 )
 

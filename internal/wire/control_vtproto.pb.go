@@ -1001,6 +1001,7 @@ func (m *AuditNote) CloneVT() *AuditNote {
 	r.Action = m.Action
 	r.Device = m.Device
 	r.GoingBack = m.GoingBack
+	r.Reopens = m.Reopens
 	if rhs := m.Id; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -1096,6 +1097,7 @@ func (m *Alarms) CloneVT() *Alarms {
 	r.Stored = m.Stored
 	r.FrozenCount = m.FrozenCount
 	r.Rollback = m.Rollback.CloneVT()
+	r.Closed = m.Closed
 	r.UnkeptSinceNs = m.UnkeptSinceNs
 	if rhs := m.Lost; rhs != nil {
 		tmpContainer := make([]*DeviceHealth, len(rhs))
@@ -2694,6 +2696,9 @@ func (this *AuditNote) EqualVT(that *AuditNote) bool {
 	if string(this.Id) != string(that.Id) {
 		return false
 	}
+	if this.Reopens != that.Reopens {
+		return false
+	}
 	if this.Device != that.Device {
 		return false
 	}
@@ -2876,6 +2881,9 @@ func (this *Alarms) EqualVT(that *Alarms) bool {
 		}
 	}
 	if !this.Rollback.EqualVT(that.Rollback) {
+		return false
+	}
+	if this.Closed != that.Closed {
 		return false
 	}
 	if p, q := this.Holding, that.Holding; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
@@ -5671,6 +5679,16 @@ func (m *AuditNote) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x82
 	}
+	if m.Reopens {
+		i--
+		if m.Reopens {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x20
+	}
 	if len(m.Id) > 0 {
 		i -= len(m.Id)
 		copy(dAtA[i:], m.Id)
@@ -5953,6 +5971,18 @@ func (m *Alarms) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x8
 		i--
 		dAtA[i] = 0x90
+	}
+	if m.Closed {
+		i--
+		if m.Closed {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0x98
 	}
 	if m.Rollback != nil {
 		size, err := m.Rollback.MarshalToSizedBufferVT(dAtA[:i])
@@ -7526,6 +7556,9 @@ func (m *AuditNote) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.Reopens {
+		n += 2
+	}
 	l = len(m.Device)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -7654,6 +7687,9 @@ func (m *Alarms) SizeVT() (n int) {
 	if m.Rollback != nil {
 		l = m.Rollback.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Closed {
+		n += 3
 	}
 	if m.Holding != nil {
 		n += 2 + protohelpers.SizeOfVarint(uint64(*m.Holding))
@@ -14267,6 +14303,26 @@ func (m *AuditNote) UnmarshalVT(dAtA []byte) error {
 				m.Id = []byte{}
 			}
 			iNdEx = postIndex
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Reopens", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Reopens = bool(v != 0)
 		case 80:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Device", wireType)
@@ -15064,6 +15120,26 @@ func (m *Alarms) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 83:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Closed", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Closed = bool(v != 0)
 		case 130:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Holding", wireType)
@@ -22942,6 +23018,26 @@ func (m *AuditNote) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Id = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Reopens", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Reopens = bool(v != 0)
 		case 80:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Device", wireType)
@@ -23751,6 +23847,26 @@ func (m *Alarms) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 83:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Closed", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Closed = bool(v != 0)
 		case 130:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Holding", wireType)

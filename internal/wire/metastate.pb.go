@@ -1263,8 +1263,9 @@ func (x *ControlCommand) GetCaller() *Subject {
 // Recovery follows `cluster recover`, which may have lost versions that others have seen.
 type Recovery struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Era           uint64                 `protobuf:"varint,1,opt,name=era,proto3" json:"era,omitempty"` // Of the group's log. Each recovery begins a later one.
-	Map           *ClusterMap            `protobuf:"bytes,2,opt,name=map,proto3" json:"map,omitempty"`  // The newest that the leader has seen.
+	Era           uint64                 `protobuf:"varint,1,opt,name=era,proto3" json:"era,omitempty"`       // Of the group's log. Each recovery begins a later one.
+	Map           *ClusterMap            `protobuf:"bytes,2,opt,name=map,proto3" json:"map,omitempty"`        // The newest that the leader has seen.
+	Closes        bool                   `protobuf:"varint,3,opt,name=closes,proto3" json:"closes,omitempty"` // As in RaftOverride.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1313,12 +1314,20 @@ func (x *Recovery) GetMap() *ClusterMap {
 	return nil
 }
 
+func (x *Recovery) GetCloses() bool {
+	if x != nil {
+		return x.Closes
+	}
+	return false
+}
+
 type ControlState struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Format        uint32                 `protobuf:"varint,1,opt,name=format,proto3" json:"format,omitempty"`
 	Version       uint64                 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
 	Totals        *Totals                `protobuf:"bytes,3,opt,name=totals,proto3" json:"totals,omitempty"`
 	Era           uint64                 `protobuf:"varint,4,opt,name=era,proto3" json:"era,omitempty"`                       // As in the last Recovery.
+	Closed        bool                   `protobuf:"varint,5,opt,name=closed,proto3" json:"closed,omitempty"`                 // No device gets in, since a recovery may have lost its revocation and has yet to repeat that.
 	Restored      uint64                 `protobuf:"varint,90,opt,name=restored,proto3" json:"restored,omitempty"`            // As in Grant.
 	Recoveries    []uint64               `protobuf:"varint,91,rep,packed,name=recoveries,proto3" json:"recoveries,omitempty"` // As in Grant, unless a restore has left another number last.
 	unknownFields protoimpl.UnknownFields
@@ -1381,6 +1390,13 @@ func (x *ControlState) GetEra() uint64 {
 		return x.Era
 	}
 	return 0
+}
+
+func (x *ControlState) GetClosed() bool {
+	if x != nil {
+		return x.Closed
+	}
+	return false
 }
 
 func (x *ControlState) GetRestored() uint64 {
@@ -1588,15 +1604,17 @@ const file_metastate_proto_rawDesc = "" +
 	"\asign_in\x18\xb4\x01 \x01(\v2\x13.vouch.SignInChangeR\x06signIn\x12#\n" +
 	"\x05lapse\x18\xa1\x01 \x01(\v2\f.vouch.LapseR\x05lapse\x12(\n" +
 	"\x05trust\x18< \x01(\v2\x12.vouch.TrustChangeR\x05trust\x12&\n" +
-	"\x06caller\x18= \x01(\v2\x0e.vouch.SubjectR\x06caller\"A\n" +
+	"\x06caller\x18= \x01(\v2\x0e.vouch.SubjectR\x06caller\"Y\n" +
 	"\bRecovery\x12\x10\n" +
 	"\x03era\x18\x01 \x01(\x04R\x03era\x12#\n" +
-	"\x03map\x18\x02 \x01(\v2\x11.vouch.ClusterMapR\x03map\"\xb5\x01\n" +
+	"\x03map\x18\x02 \x01(\v2\x11.vouch.ClusterMapR\x03map\x12\x16\n" +
+	"\x06closes\x18\x03 \x01(\bR\x06closes\"\xcd\x01\n" +
 	"\fControlState\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12%\n" +
 	"\x06totals\x18\x03 \x01(\v2\r.vouch.TotalsR\x06totals\x12\x10\n" +
-	"\x03era\x18\x04 \x01(\x04R\x03era\x12\x1a\n" +
+	"\x03era\x18\x04 \x01(\x04R\x03era\x12\x16\n" +
+	"\x06closed\x18\x05 \x01(\bR\x06closed\x12\x1a\n" +
 	"\brestored\x18Z \x01(\x04R\brestored\x12\x1e\n" +
 	"\n" +
 	"recoveries\x18[ \x03(\x04R\n" +

@@ -370,6 +370,7 @@ func (m *Recovery) CloneVT() *Recovery {
 	r := new(Recovery)
 	r.Era = m.Era
 	r.Map = m.Map.CloneVT()
+	r.Closes = m.Closes
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -390,6 +391,7 @@ func (m *ControlState) CloneVT() *ControlState {
 	r.Version = m.Version
 	r.Totals = m.Totals.CloneVT()
 	r.Era = m.Era
+	r.Closed = m.Closed
 	r.Restored = m.Restored
 	if rhs := m.Recoveries; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
@@ -987,6 +989,9 @@ func (this *Recovery) EqualVT(that *Recovery) bool {
 	if !this.Map.EqualVT(that.Map) {
 		return false
 	}
+	if this.Closes != that.Closes {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1013,6 +1018,9 @@ func (this *ControlState) EqualVT(that *ControlState) bool {
 		return false
 	}
 	if this.Era != that.Era {
+		return false
+	}
+	if this.Closed != that.Closed {
 		return false
 	}
 	if this.Restored != that.Restored {
@@ -2386,6 +2394,16 @@ func (m *Recovery) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Closes {
+		i--
+		if m.Closes {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x18
+	}
 	if m.Map != nil {
 		size, err := m.Map.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -2462,6 +2480,16 @@ func (m *ControlState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x5
 		i--
 		dAtA[i] = 0xd0
+	}
+	if m.Closed {
+		i--
+		if m.Closed {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x28
 	}
 	if m.Era != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Era))
@@ -3010,6 +3038,9 @@ func (m *Recovery) SizeVT() (n int) {
 		l = m.Map.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.Closes {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3032,6 +3063,9 @@ func (m *ControlState) SizeVT() (n int) {
 	}
 	if m.Era != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Era))
+	}
+	if m.Closed {
+		n += 2
 	}
 	if m.Restored != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Restored))
@@ -6634,6 +6668,26 @@ func (m *Recovery) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Closes", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Closes = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6778,6 +6832,26 @@ func (m *ControlState) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Closed", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Closed = bool(v != 0)
 		case 90:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Restored", wireType)
@@ -10489,6 +10563,26 @@ func (m *Recovery) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Closes", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Closes = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -10633,6 +10727,26 @@ func (m *ControlState) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Closed", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Closed = bool(v != 0)
 		case 90:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Restored", wireType)

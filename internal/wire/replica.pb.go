@@ -824,6 +824,7 @@ type RaftOverride struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Servers       []string               `protobuf:"bytes,1,rep,name=servers,proto3" json:"servers,omitempty"`
 	Groups        []uint32               `protobuf:"varint,2,rep,packed,name=groups,proto3" json:"groups,omitempty"` // If there are any, the others go on waiting.
+	Closes        bool                   `protobuf:"varint,3,opt,name=closes,proto3" json:"closes,omitempty"`        // The control group is to admit no device until an AuditNote reopens it.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -870,6 +871,13 @@ func (x *RaftOverride) GetGroups() []uint32 {
 		return x.Groups
 	}
 	return nil
+}
+
+func (x *RaftOverride) GetCloses() bool {
+	if x != nil {
+		return x.Closes
+	}
+	return false
 }
 
 // RaftOverrideReply lists the groups that will now go on without waiting.
@@ -1003,10 +1011,11 @@ const file_replica_proto_rawDesc = "" +
 	"leaderTerm\x12\x12\n" +
 	"\x04term\x18\x03 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x04 \x01(\x04R\x05index\x12,\n" +
-	"\amembers\x18\x05 \x01(\v2\x12.vouch.RaftMembersR\amembers\"@\n" +
+	"\amembers\x18\x05 \x01(\v2\x12.vouch.RaftMembersR\amembers\"X\n" +
 	"\fRaftOverride\x12\x18\n" +
 	"\aservers\x18\x01 \x03(\tR\aservers\x12\x16\n" +
-	"\x06groups\x18\x02 \x03(\rR\x06groups\"+\n" +
+	"\x06groups\x18\x02 \x03(\rR\x06groups\x12\x16\n" +
+	"\x06closes\x18\x03 \x01(\bR\x06closes\"+\n" +
 	"\x11RaftOverrideReply\x12\x16\n" +
 	"\x06groups\x18\x01 \x03(\rR\x06groupsB\x15Z\x13vouch/internal/wireb\x06proto3"
 

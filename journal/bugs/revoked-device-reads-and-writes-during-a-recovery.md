@@ -1,7 +1,11 @@
 # Revoked device reads and writes during a recovery
 
-- **Case:** A laptop is revoked while one metadata server is down, and the other two then lose their disks. `cluster recover` has the revocation, in its own directory and beside the backups, but starts the shards before it repeats it. The laptop downloads a file and commits another.
+- **Case:** A laptop is revoked while one metadata server is down, and the other two then lose their disks. `cluster recover` has the revocation, in its own directory and beside the backups. The laptop downloads a file and commits another before it is repeated.
 - **Found by:** A tester (a model), on the real programs. It repeats, and passes without its trigger.
-- **Cause,** from reading: `cli/admincmd/recover.go` repeats decisions only at the end, over 6 s after the control group has gone on. By reading, a recovery that exits 1 or is interrupted never repeats them.
-- **Fix:** Open. Other fixes have narrowed it.
-- **Marked test:** `issues/revocations-come-back/revoked-device-reads-and-writes-during-a-recovery`.
+- **Cause:** Gateways served devices as soon as the control group had a leader, and only then could the command repeat anything. An interrupted recovery never did.
+- **Wrong at first:** Repeating before the shards go on. A file on demand needs no shard, and a shard may not have stopped.
+- **Fix:** The override asks the control group to go on closed. It stores that with the recovery itself, answers no gateway about any device and signs no key, until the command's note reopens it.
+  `cluster status` tells of an unfinished recovery, and running the command again ends it. A metadata server's directory may now read and repeat the decisions beside the backups, since it has the signing key anyway.
+- **Weighed:** Sending the decisions with the override: only the control group knows where the backups are. Closing at every recovery: the last release's command would never reopen.
+- **Cost:** Devices stay out for as long as the decisions take to read, up to 10 s for each directory that hangs, and after an interruption until the command is run again.
+- **Tests:** `TestARecoveryAdmitsNoDeviceUntilItHasRepeatedRevocations`, and `issues/revocations-come-back`.

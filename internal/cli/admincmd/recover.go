@@ -23,7 +23,8 @@ empty data directory.
 
 Otherwise this command makes the stopped groups go on with the servers that answer. A majority
 must be running, and one of them must have its disk. Commits that only the missing disks held are lost.
-It exits 1 if any group stays stopped.`,
+No device gets in until it has repeated the revocations that it finds. It exits 1 if any group
+stays stopped. If it fails or is interrupted, run it again.`,
 	}
 	accept := cmd.Flags().Bool("accept-loss", false, "go on, although acknowledged commits may be lost")
 	return connected(cmd, func(ctx context.Context, admin *cluster.Admin, _ []string) error {
@@ -35,7 +36,7 @@ It exits 1 if any group stays stopped.`,
 		}
 		cmd.PrintErrln("Every group has a leader.")
 		if admin.Dialer.Credentials.Peer().Role != identity.Admin {
-			cmd.PrintErrln("Revocations and other decisions may have been lost. Run 'vouch admin decisions repeat' now, from an administrator's directory.")
+			cmd.PrintErrln("Decisions that are not beside the backups, and orders on files, may have been lost. Run 'vouch admin decisions repeat' now, from an administrator's directory.")
 			return nil
 		} else if err := admin.Repeat(ctx, nil, nil, teller(cmd)); err != nil {
 			return fmt.Errorf("%w. Run 'vouch admin decisions repeat'", err)

@@ -184,6 +184,9 @@ func Apply(tx kv.Tx, command *wire.ControlCommand) (_ *Result, err error) {
 	if m.state.Restored != restored && (command.Recovery != nil || command.Reimpose != nil) {
 		m.endLostTokens()
 	}
+	if m.state.Format < formats.WholeLog && command.Format >= formats.WholeLog {
+		m.logEarlier()
+	}
 	m.state.Format = max(m.state.Format, command.Format)
 	kv.Save(tx, kv.Table(stateTag), m.state)
 	return m.Result, nil

@@ -2,6 +2,7 @@ package control
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 	"time"
 
@@ -39,6 +40,21 @@ func (m *machine) log(decision *wire.Decision) {
 	}
 	m.logged, decision.TimeNs = m.logged+1, m.command.TimeNs
 	kv.Save(m.tx, loggedKey(m.logged), decision)
+}
+
+// logEarlier adds the restrictions from before the log began, which a backup of that time may lack.
+func (m *machine) logEarlier() {
+	began := cmp.Or(kv.Load[wire.Decision](m.tx, loggedKey(1)).GetTimeNs(), m.command.TimeNs)
+	var earlier []*wire.Restriction
+	kv.Scan(m.tx, kv.Table(decisionTag), kv.Table(decisionTag).End(), func(key, value []byte) bool {
+		if r := kv.Decode[wire.Restriction](key, value); r.TimeNs != 0 && r.TimeNs < began && time.Duration(m.command.TimeNs-r.TimeNs) < restrictionMemory {
+			earlier = append(earlier, r)
+		}
+		return true
+	})
+	for _, r := range earlier {
+		m.log(&wire.Decision{Restriction: r})
+	}
 }
 
 // Decisions returns a page of the log.

@@ -33,7 +33,9 @@ func recount(totals *wire.Totals, old, device *wire.Device) {
 
 // certify decides whether a device's key may be signed, and spends its token.
 func (m *machine) certify(request *wire.CertificateRequest) error {
-	if token := presentedToken(m.tx, request.Device, request.PresentedKey); token != nil {
+	if m.state.Closed {
+		return errClosed
+	} else if token := presentedToken(m.tx, request.Device, request.PresentedKey); token != nil {
 		return m.enrolNode(token, request)
 	}
 	device := loadDevice(m.tx, request.Device)

@@ -54,5 +54,6 @@ func (m *machine) note(note *wire.AuditNote) {
 	if m.command.Format >= formats.Upkeep && note.GoingBack {
 		m.goBack()
 	}
+	m.state.Closed = m.state.Closed && !note.Reopens
 	m.record(m.command.Actor, []string{note.Action}, changed)
 }

@@ -9,6 +9,7 @@ import (
 	"vouch/internal/identity"
 	"vouch/internal/meta/formats"
 	"vouch/internal/meta/kv"
+	"vouch/internal/rpc"
 	"vouch/internal/wire"
 )
 
@@ -90,11 +91,25 @@ func (m *machine) markRecovery(seen *wire.Recovery) {
 	if m.command.Format >= formats.OwnRollbacks && seen.Era <= m.state.Era { // Nobody has accepted this loss.
 		kv.Save(m.tx, kv.Table(rollbackTag), &wire.Rollback{Device: m.command.Actor, ByServer: true, TimeNs: m.command.TimeNs})
 	}
+	if m.command.Format >= formats.Closing && seen.Era > m.state.Era && seen.Closes {
+		m.state.Closed = true
+	}
 	stored.Version += lostMaps
 	m.Map, m.state.Era = stored, max(m.state.Era, seen.Era)
 	kv.Save(m.tx, kv.Table(mapTag), m.Map)
 	m.goBack()
 	m.record(m.command.Actor, []string{"go on from an earlier state"}, nil)
+}
+
+var errClosed = rpc.Errorf(rpc.Unavailable, "the servers admit no device until an administrator's `vouch admin cluster recover` has finished")
+
+// CheckOpen fails while a recovery may have lost revocations that it is about to repeat.
+func CheckOpen(r kv.Reader) (err error) {
+	defer kv.Catch(&err)
+	if loadState(r).Closed {
+		return errClosed
+	}
+	return nil
 }
 
 // goBack has every device welcomed again as after a restore, so that it sends nothing until it knows what was lost.

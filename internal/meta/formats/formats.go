@@ -87,5 +87,7 @@ const (
 	LostKeys       = 5 // A wipe is ordered even for a name whose key a restore has lost.
 	RetiredTokens  = 5 // A farm token is revoked when its authority is retired.
 	AwaitedZones   = 5 // A block server's zone counts once it has run.
+	Closing        = 5 // A recovery keeps devices out until it has repeated what was decided about them.
+	WholeLog       = 5 // The log of decisions has the restrictions from before it began.
 	PublicSubjects = 5 // Accounts outlast a new client id.
 )

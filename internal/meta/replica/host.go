@@ -41,6 +41,7 @@ type Host struct {
 	// memories are those of the last run's replicas, by group. They change only between runs.
 	memories map[uint32]*wire.RaftReport
 	led      atomic.Bool // Every group here had a leader at the last tick, so peers have all that was set aside.
+	closes   atomic.Bool // As in the last override of the control group.
 	replaced sync.Mutex  // Guards the databases that were set aside.
 }
 
@@ -257,6 +258,9 @@ func (h *Host) Witness(group uint32, seen *wire.HistoryMark) {
 	}
 }
 
+// Closes reports whether the control group's recovery was asked to keep devices out.
+func (h *Host) Closes() bool { return h.closes.Load() }
+
 // Era returns how far recoveries have taken a group, as consensus.Era counts.
 func (h *Host) Era(group uint32) uint64 { return consensus.Era(h.Group(group).Term) }
 
@@ -307,6 +311,9 @@ func (h *Host) Override(remaining ...string) (groups []uint32, err error) {
 func (h *Host) override(request *wire.RaftOverride) (groups []uint32, err error) {
 	h.replaced.Lock()
 	defer h.replaced.Unlock()
+	if slices.Contains(request.Groups, wire.ControlGroup) {
+		h.closes.Store(request.Closes)
+	}
 	r := h.run.Load()
 	if r == nil || !r.act(func() {
 		for _, g := range *r.groups.Load() {
