@@ -3,6 +3,7 @@ package meta
 import (
 	"cmp"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -15,6 +16,9 @@ import (
 
 // Scouting in turn wakes no other thread. It stops once it has taken this long.
 const scoutingInTurn = time.Millisecond
+
+// errUnlogged answers an administrator's program from before the log of decisions, which dates no commit.
+var errUnlogged = rpc.Errorf(rpc.Invalid, "this vouch is too old, and a restore would not repeat its order: upgrade it, and run the command again")
 
 // commitCall is a gateway's batch, on its way through a round.
 type commitCall struct {
@@ -31,6 +35,9 @@ func (s *Server) commit(conn *rpc.Conn, batch *wire.CommitBatch, answer func(*wi
 	}
 	for _, commit := range batch.Commits {
 		refusal = cmp.Or(refusal, checkOwner(batch.Shard, commit.Folder))
+		if commit.SentNs == 0 && strings.HasSuffix(commit.Device, wire.AdministratorSuffix) {
+			refusal = errUnlogged
+		}
 	}
 	if refusal != nil {
 		answer(nil, refusal)

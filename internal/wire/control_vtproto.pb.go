@@ -390,6 +390,7 @@ func (m *Restriction) CloneVT() *Restriction {
 	r.Version = m.Version
 	r.TimeNs = m.TimeNs
 	r.UntilNs = m.UntilNs
+	r.ByProvider = m.ByProvider
 	if rhs := m.Key; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -1902,6 +1903,9 @@ func (this *Restriction) EqualVT(that *Restriction) bool {
 		return false
 	}
 	if this.UntilNs != that.UntilNs {
+		return false
+	}
+	if this.ByProvider != that.ByProvider {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -4173,6 +4177,18 @@ func (m *Restriction) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ByProvider {
+		i--
+		if m.ByProvider {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0xa
+		i--
+		dAtA[i] = 0x88
 	}
 	if m.UntilNs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UntilNs))
@@ -6983,6 +6999,9 @@ func (m *Restriction) SizeVT() (n int) {
 	}
 	if m.UntilNs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.UntilNs))
+	}
+	if m.ByProvider {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -10586,6 +10605,26 @@ func (m *Restriction) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 161:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ByProvider", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ByProvider = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -19276,6 +19315,26 @@ func (m *Restriction) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 161:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ByProvider", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ByProvider = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

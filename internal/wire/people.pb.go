@@ -539,6 +539,7 @@ type AccessStep struct {
 	Token         *FarmToken             `protobuf:"bytes,5,opt,name=token,proto3" json:"token,omitempty"`
 	Folder        string                 `protobuf:"bytes,6,opt,name=folder,proto3" json:"folder,omitempty"`
 	FolderId      uint64                 `protobuf:"varint,7,opt,name=folder_id,json=folderId,proto3" json:"folder_id,omitempty"`
+	ByProvider    bool                   `protobuf:"varint,8,opt,name=by_provider,json=byProvider,proto3" json:"by_provider,omitempty"` // Of DISABLE.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -620,6 +621,13 @@ func (x *AccessStep) GetFolderId() uint64 {
 		return x.FolderId
 	}
 	return 0
+}
+
+func (x *AccessStep) GetByProvider() bool {
+	if x != nil {
+		return x.ByProvider
+	}
+	return false
 }
 
 // PartiesRequest pages through users or groups by name, or else through a user's groups or a group's users by id.
@@ -741,6 +749,7 @@ type PartyDetail struct {
 	Grants        []*Grant               `protobuf:"bytes,2,rep,name=grants,proto3" json:"grants,omitempty"`                                 // Its own, and not its groups'.
 	Devices       []*Device              `protobuf:"bytes,3,rep,name=devices,proto3" json:"devices,omitempty"`                               // A user's.
 	DeviceGrants  []*DeviceGrant         `protobuf:"bytes,4,rep,name=device_grants,json=deviceGrants,proto3" json:"device_grants,omitempty"` // Those devices' own.
+	Deactivated   bool                   `protobuf:"varint,5,opt,name=deactivated,proto3" json:"deactivated,omitempty"`                      // The user is disabled, and by the provider's word.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -801,6 +810,13 @@ func (x *PartyDetail) GetDeviceGrants() []*DeviceGrant {
 		return x.DeviceGrants
 	}
 	return nil
+}
+
+func (x *PartyDetail) GetDeactivated() bool {
+	if x != nil {
+		return x.Deactivated
+	}
+	return false
 }
 
 type DeviceGrant struct {
@@ -942,7 +958,7 @@ const file_people_proto_rawDesc = "" +
 	"\tnext_page\x18\x02 \x01(\fR\bnextPage\"G\n" +
 	"\fAccessChange\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12'\n" +
-	"\x05steps\x18\x02 \x03(\v2\x11.vouch.AccessStepR\x05steps\"\xfb\x03\n" +
+	"\x05steps\x18\x02 \x03(\v2\x11.vouch.AccessStepR\x05steps\"\x9c\x04\n" +
 	"\n" +
 	"AccessStep\x12*\n" +
 	"\x04verb\x18\x01 \x01(\x0e2\x16.vouch.AccessStep.VerbR\x04verb\x12\"\n" +
@@ -951,7 +967,9 @@ const file_people_proto_rawDesc = "" +
 	"\x04name\x18\x04 \x01(\tR\x04name\x12&\n" +
 	"\x05token\x18\x05 \x01(\v2\x10.vouch.FarmTokenR\x05token\x12\x16\n" +
 	"\x06folder\x18\x06 \x01(\tR\x06folder\x12\x1b\n" +
-	"\tfolder_id\x18\a \x01(\x04R\bfolderId\"\x87\x02\n" +
+	"\tfolder_id\x18\a \x01(\x04R\bfolderId\x12\x1f\n" +
+	"\vby_provider\x18\b \x01(\bR\n" +
+	"byProvider\"\x87\x02\n" +
 	"\x04Verb\x12\v\n" +
 	"\aUNKNOWN\x10\x00\x12\a\n" +
 	"\x03ADD\x10\x01\x12\n" +
@@ -984,12 +1002,13 @@ const file_people_proto_rawDesc = "" +
 	"\x02of\x18\x03 \x01(\v2\f.vouch.PartyR\x02of\"P\n" +
 	"\tPartyList\x12&\n" +
 	"\aparties\x18\x01 \x03(\v2\f.vouch.PartyR\aparties\x12\x1b\n" +
-	"\tnext_page\x18\x02 \x01(\fR\bnextPage\"\xb9\x01\n" +
+	"\tnext_page\x18\x02 \x01(\fR\bnextPage\"\xdb\x01\n" +
 	"\vPartyDetail\x12\"\n" +
 	"\x05party\x18\x01 \x01(\v2\f.vouch.PartyR\x05party\x12$\n" +
 	"\x06grants\x18\x02 \x03(\v2\f.vouch.GrantR\x06grants\x12'\n" +
 	"\adevices\x18\x03 \x03(\v2\r.vouch.DeviceR\adevices\x127\n" +
-	"\rdevice_grants\x18\x04 \x03(\v2\x12.vouch.DeviceGrantR\fdeviceGrants\"I\n" +
+	"\rdevice_grants\x18\x04 \x03(\v2\x12.vouch.DeviceGrantR\fdeviceGrants\x12 \n" +
+	"\vdeactivated\x18\x05 \x01(\bR\vdeactivated\"I\n" +
 	"\vDeviceGrant\x12\x16\n" +
 	"\x06device\x18\x01 \x01(\tR\x06device\x12\"\n" +
 	"\x05grant\x18\x02 \x01(\v2\f.vouch.GrantR\x05grant\"\x1d\n" +

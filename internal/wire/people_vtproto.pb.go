@@ -152,6 +152,7 @@ func (m *AccessStep) CloneVT() *AccessStep {
 	r.Token = m.Token.CloneVT()
 	r.Folder = m.Folder
 	r.FolderId = m.FolderId
+	r.ByProvider = m.ByProvider
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -216,6 +217,7 @@ func (m *PartyDetail) CloneVT() *PartyDetail {
 	}
 	r := new(PartyDetail)
 	r.Party = m.Party.CloneVT()
+	r.Deactivated = m.Deactivated
 	if rhs := m.Grants; rhs != nil {
 		tmpContainer := make([]*Grant, len(rhs))
 		for k, v := range rhs {
@@ -487,6 +489,9 @@ func (this *AccessStep) EqualVT(that *AccessStep) bool {
 	if this.FolderId != that.FolderId {
 		return false
 	}
+	if this.ByProvider != that.ByProvider {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -617,6 +622,9 @@ func (this *PartyDetail) EqualVT(that *PartyDetail) bool {
 				return false
 			}
 		}
+	}
+	if this.Deactivated != that.Deactivated {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1029,6 +1037,16 @@ func (m *AccessStep) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ByProvider {
+		i--
+		if m.ByProvider {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x40
+	}
 	if m.FolderId != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FolderId))
 		i--
@@ -1225,6 +1243,16 @@ func (m *PartyDetail) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Deactivated {
+		i--
+		if m.Deactivated {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x28
 	}
 	if len(m.DeviceGrants) > 0 {
 		for iNdEx := len(m.DeviceGrants) - 1; iNdEx >= 0; iNdEx-- {
@@ -1536,6 +1564,9 @@ func (m *AccessStep) SizeVT() (n int) {
 	if m.FolderId != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.FolderId))
 	}
+	if m.ByProvider {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1608,6 +1639,9 @@ func (m *PartyDetail) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.Deactivated {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2748,6 +2782,26 @@ func (m *AccessStep) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ByProvider", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ByProvider = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3198,6 +3252,26 @@ func (m *PartyDetail) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Deactivated", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Deactivated = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4543,6 +4617,26 @@ func (m *AccessStep) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ByProvider", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ByProvider = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4990,6 +5084,26 @@ func (m *PartyDetail) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Deactivated", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Deactivated = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

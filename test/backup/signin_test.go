@@ -1,6 +1,8 @@
 package backup_test
 
 import (
+	"encoding/json"
+	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"strings"
@@ -10,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"vouch/internal/cluster"
+	"vouch/internal/signin"
 	"vouch/internal/signin/scim"
 	"vouch/internal/testbed"
 	"vouch/internal/wire"
@@ -33,7 +36,7 @@ func TestARestoreBringsBackNoSCIMTokenThatWasReplaced(t *testing.T) {
 
 func TestNothingThatARemovedAdministratorHeldWorksBeforeOrAfterARestore(t *testing.T) {
 	t.Parallel()
-	bed, archive, eve := testbed.Start(t, 0), t.TempDir(), filepath.Join(t.TempDir(), "eve")
+	bed, archive, eve := testbed.Start(t, 1), t.TempDir(), filepath.Join(t.TempDir(), "eve")
 	open := func() *cluster.Admin {
 		admin, err := cluster.OpenAdmin(bed.Admin)
 		require.NoError(t, err)
@@ -99,4 +102,41 @@ func TestTheFirstChangeAfterARollbackStandsAndARemovedAdministratorDoesNot(t *te
 	bed.RunAdmin("member", "add", "shared", "dev1").OK()
 	require.Contains(t, bed.RunAdmin("member", "list", "shared").OK(), "dev1")
 	require.Contains(t, bed.RunAdmin("list-admins").OK(), "removed by")
+}
+
+func TestTheProviderCanEndOnlyItsOwnDeactivationAfterARestore(t *testing.T) {
+	t.Parallel()
+	bed, archive := testbed.Start(t, 0), t.TempDir()
+	token := strings.TrimSpace(bed.RunAdmin("signin", "scim").OK())
+	type resource struct {
+		ID     string
+		Active bool
+	}
+	send := func(method, path, body string) (user resource) {
+		admin, err := cluster.OpenAdmin(bed.Admin)
+		require.NoError(t, err)
+		defer admin.Close()
+		request, answer := httptest.NewRequestWithContext(t.Context(), method, "/scim/v2/Users"+path, strings.NewReader(body)), httptest.NewRecorder()
+		request.Header.Set("Authorization", "Bearer "+token)
+		scim.New(admin, signin.NewGate(admin)).ServeHTTP(answer, request)
+		require.Less(t, answer.Code, 300, answer.Body.String())
+		require.NoError(t, json.Unmarshal(answer.Body.Bytes(), &user))
+		return user
+	}
+	add := func(name string) string {
+		return send("POST", "", `{"schemas": ["urn:ietf:params:scim:schemas:core:2.0:User"], "active": true, "userName": "`+name+`"}`).ID
+	}
+	isActiveAfter := func(id, change string) bool {
+		return send("PATCH", "/"+id, `{"schemas": ["urn:ietf:params:scim:api:messages:2.0:PatchOp"], "Operations": [{"op": "replace", "value": {`+change+`}}]}`).Active
+	}
+	ana, ben := add("ana"), add("ben")
+	take(bed, archive)
+	require.False(t, isActiveAfter(ana, `"active": false`))
+	bed.RunAdmin("user", "disable", "ben").OK()
+
+	beginRestore(t, bed, archive)
+	bed.RunAdmin("restore", "load", archive).OK()
+	require.False(t, isActiveAfter(ana, `"displayName": "Ana"`))
+	require.True(t, isActiveAfter(ana, `"active": true`))
+	require.False(t, isActiveAfter(ben, `"active": true`))
 }

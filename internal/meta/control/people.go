@@ -89,7 +89,7 @@ func (e *edit) changeParty(party *wire.Party, step *wire.AccessStep) (string, er
 	case party.Kind != wire.Party_USER:
 		return "", rpc.Errorf(rpc.Invalid, "%s is not a user", spell(party))
 	case verb == wire.AccessStep_DISABLE, verb == wire.AccessStep_ENABLE:
-		return e.setEnabled(party, verb == wire.AccessStep_ENABLE), nil
+		return e.setEnabled(party, verb == wire.AccessStep_ENABLE, step.ByProvider && e.command.Format >= formats.Deactivations), nil
 	case verb == wire.AccessStep_JOIN, verb == wire.AccessStep_LEAVE:
 		group, err := findGroup(e.tx, step.Group)
 		if err != nil {
@@ -148,7 +148,7 @@ func (e *edit) deleteParty(party *wire.Party) string {
 	who := grantee(party)
 	e.decideAllowance(&wire.Restriction{Device: who, Kind: wire.Restriction_DELETION}, access.Allowance{})
 	if party.Kind == wire.Party_USER {
-		e.setEnabled(party, false)
+		e.setEnabled(party, false, false)
 		e.dropAccount(party)
 	} else {
 		e.revokeTokens(func(token *wire.FarmToken) bool { return token.GroupId == party.Id })
@@ -166,8 +166,14 @@ func (e *edit) deleteParty(party *wire.Party) string {
 	return "delete " + spell(party)
 }
 
-func (e *edit) setEnabled(user *wire.Party, enabled bool) string {
-	e.decideAllowance(&wire.Restriction{Device: grantee(user), Kind: wire.Restriction_DISABLING}, access.If(enabled))
+func disablingOf(user *wire.Party) *wire.Restriction {
+	return &wire.Restriction{Device: grantee(user), Kind: wire.Restriction_DISABLING}
+}
+
+func (e *edit) setEnabled(user *wire.Party, enabled, byProvider bool) string {
+	decision := disablingOf(user)
+	decision.ByProvider = byProvider
+	e.decideAllowance(decision, access.If(enabled))
 	if enabled && user.Disabled { // Until now it kept its person out under any name.
 		e.dropAccount(user)
 	}

@@ -310,7 +310,7 @@ func (e *edit) follow(one *wire.Restriction) (action string, _ error) {
 	case one.Kind == wire.Restriction_GROUP:
 		return e.setInGroup(loadParty(e.tx, one.Device), loadParty(e.tx, granteeOf(wire.Party_GROUP, one.Folder)), anything), nil
 	case one.Kind == wire.Restriction_DISABLING:
-		return e.setEnabled(loadParty(e.tx, one.Device), anything), nil
+		return e.setEnabled(loadParty(e.tx, one.Device), anything, one.ByProvider), nil
 	case one.Device == anyFolder:
 		return e.followDeletion(one.Folder, !anything), nil
 	case one.Kind == wire.Restriction_DELETION:

@@ -89,5 +89,6 @@ const (
 	AwaitedZones   = 5 // A block server's zone counts once it has run.
 	Closing        = 5 // A recovery keeps devices out until it has repeated what was decided about them.
 	WholeLog       = 5 // The log of decisions has the restrictions from before it began.
+	Deactivations  = 5 // A disabling says whether it is the provider's.
 	PublicSubjects = 5 // Accounts outlast a new client id.
 )

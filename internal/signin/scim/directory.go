@@ -112,7 +112,7 @@ func (d directory) Create(r *http.Request, values scim.ResourceAttributes) (_ sc
 	party := d.partyOf(0, values)
 	steps := []*wire.AccessStep{{Verb: wire.AccessStep_ADD, Party: party}}
 	if values["active"] == false {
-		steps = append(steps, &wire.AccessStep{Verb: wire.AccessStep_DISABLE, Party: party})
+		steps = append(steps, &wire.AccessStep{Verb: wire.AccessStep_DISABLE, Party: party, ByProvider: true})
 	}
 	if err := d.admin.ChangeAccess(r.Context(), steps...); err != nil {
 		return scim.Resource{}, err
@@ -130,27 +130,38 @@ func (d directory) Create(r *http.Request, values scim.ResourceAttributes) (_ sc
 	return d.describe(r, made.Party)
 }
 
+// lastGiven returns a party as the provider left it. A restore repeats a deactivation, but not the attributes that came with it.
+func (d directory) lastGiven(ctx context.Context, id string) (*wire.Party, error) {
+	detail, err := d.admin.Meta.Party(ctx, partyWith(d.kind, id))
+	if detail.GetDeactivated() {
+		values := d.valuesOf(detail.Party)
+		values["active"] = false
+		detail.Party.Profile = d.partyOf(0, values).Profile
+	}
+	return detail.GetParty(), err
+}
+
 func (d directory) Replace(r *http.Request, id string, values scim.ResourceAttributes) (_ scim.Resource, err error) {
 	defer translating(&err)
-	old, err := d.admin.Meta.Party(r.Context(), partyWith(d.kind, id))
+	old, err := d.lastGiven(r.Context(), id)
 	if err != nil {
 		return scim.Resource{}, err
 	}
 	members := regrouping{emptying: d.kind == wire.Party_GROUP}
 	members.set(valuesIn(values["members"]), true)
-	if err := d.update(r.Context(), old.Party, values, members); err != nil {
+	if err := d.update(r.Context(), old, values, members); err != nil {
 		return scim.Resource{}, err
 	}
-	return d.read(r, old.Party)
+	return d.read(r, old)
 }
 
 func (d directory) Patch(r *http.Request, id string, operations []scim.PatchOperation) (_ scim.Resource, err error) {
 	defer translating(&err)
-	old, err := d.admin.Meta.Party(r.Context(), partyWith(d.kind, id))
+	old, err := d.lastGiven(r.Context(), id)
 	if err != nil {
 		return scim.Resource{}, err
 	}
-	values, members := d.valuesOf(old.Party), regrouping{}
+	values, members := d.valuesOf(old), regrouping{}
 	for _, o := range operations {
 		if !strings.EqualFold(o.Path.AttributePath.AttributeName, "members") {
 			d.apply(values, o)
@@ -158,10 +169,10 @@ func (d directory) Patch(r *http.Request, id string, operations []scim.PatchOper
 			return scim.Resource{}, err
 		}
 	}
-	if err := d.update(r.Context(), old.Party, values, members); err != nil || d.kind == wire.Party_GROUP {
+	if err := d.update(r.Context(), old, values, members); err != nil || d.kind == wire.Party_GROUP {
 		return scim.Resource{}, err // No content, so that adding one member does not cost listing them all.
 	}
-	return d.read(r, old.Party)
+	return d.read(r, old)
 }
 
 // update takes access away first and gives it last, so that a name which is refused neither keeps anyone in nor lets anyone in.
@@ -179,7 +190,7 @@ func (d directory) update(ctx context.Context, old *wire.Party, values map[strin
 	}
 	if values["active"] == false && (!old.Disabled || stored["active"] != false) {
 		stored["active"] = false
-		if err := d.admin.ChangeAccess(ctx, &wire.AccessStep{Verb: wire.AccessStep_DISABLE, Party: ref}, &wire.AccessStep{Verb: wire.AccessStep_UPDATE, Party: d.partyOf(old.Id, stored)}); err != nil {
+		if err := d.admin.ChangeAccess(ctx, &wire.AccessStep{Verb: wire.AccessStep_DISABLE, Party: ref, ByProvider: true}, &wire.AccessStep{Verb: wire.AccessStep_UPDATE, Party: d.partyOf(old.Id, stored)}); err != nil {
 			return err
 		}
 	}
