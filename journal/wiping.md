@@ -28,6 +28,5 @@ These are open, as `issues/unfinished-wipes`. Each way to end one that was weigh
 |---|---|---|
 | An unsent copy, link or move to another folder of a synced file | Drop it, since the servers have equal bytes | Their revision may be deleted and expire before the laptop is found. Keeping the name alone fails across folders, whose blocks are apart |
 | Everything, after a lost index | Ask the servers by content | A revoked key could then test guesses at files that it never had |
-| Names of unsent files in `/var/tmp` | Seal them with the device's key | They exist to name what died with the state, and the key dies with it |
 
 Freed disk blocks are not overwritten.

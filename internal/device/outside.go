@@ -40,6 +40,7 @@ func (d *Device) openOutside(cfg *files.Config) {
 	if cfg.Outside, err = open(outside.Directory()); err != nil {
 		d.log.Warn("a crash will lose the record of what running programs have read", "error", err)
 	}
+	cfg.NotesKey = d.credentials.Secret("notes of unsent work")
 	if cfg.Lasting, err = open(outside.Lasting(waiting.UnsentName)); err != nil {
 		d.log.Warn("cannot note the unsent work on a disk outside the state directory", "error", err)
 	}

@@ -2,6 +2,8 @@ package identity
 
 import (
 	"crypto/ed25519"
+	"crypto/hkdf"
+	"crypto/sha256"
 	"crypto/tls"
 	"crypto/x509"
 	"errors"
@@ -125,6 +127,12 @@ func (c *Credentials) Peer() Peer { return c.held.Load().peer }
 
 // Cluster returns bytes that tell this cluster from every other: its first authority's public key.
 func (c *Credentials) Cluster() []byte { return c.held.Load().authorities[0].RawSubjectPublicKeyInfo }
+
+// Secret derives a key for one purpose from the holder's own.
+func (c *Credentials) Secret(purpose string) [32]byte {
+	key, _ := hkdf.Key(sha256.New, c.held.Load().key.Seed(), nil, purpose, 32) // It fails only for a far longer one.
+	return [32]byte(key)
+}
 
 // Authority returns the number of the authority that signed the holder's certificate.
 func (c *Credentials) Authority() int { return c.held.Load().signer }

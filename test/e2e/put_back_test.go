@@ -43,12 +43,12 @@ func TestUnsentWorkIsNamedThoughTheMachineRestartsBeforeTheStateIsPutBack(t *tes
 	ana.Write("doc", "old")
 	ana.Wait()
 	reboot(func() {
-		require.NotContains(t, notes(), `"shared"`)
+		require.NotContains(t, notes(), `"Sealed"`)
 		require.NoError(t, exec.Command("cp", "-a", ana.State, backup).Run())
 	})
 	ana.Run("pause", "--persist").OK()
 	ana.Write("doc", "new")
-	reboot(func() {})
+	reboot(func() { require.Contains(t, notes(), `"Sealed"`) })
 	require.NotContains(t, ana.Run("status").OK(), "undone")
 
 	reboot(func() {
@@ -57,5 +57,5 @@ func TestUnsentWorkIsNamedThoughTheMachineRestartsBeforeTheStateIsPutBack(t *tes
 	})
 	ana.Wait()
 	require.Regexp(t, `shared/doc.*undone`, ana.Run("status").OK())
-	require.NotContains(t, notes(), `"shared"`)
+	require.NotContains(t, notes(), `"Sealed"`)
 }

@@ -59,7 +59,7 @@ func (c *Core) recover(condition index.Condition, journalIsBehind bool, recovere
 		c.recoverQueue(r, f)
 		c.recallPostponed(r, f)
 	}
-	forgotWork := c.waiting.Recall(cmp.Or(c.cfg.Lasting, c.cfg.Outside), c.cfg.Boot)
+	forgotWork := c.waiting.Recall(cmp.Or(c.cfg.Lasting, c.cfg.Outside), c.cfg.NotesKey, c.cfg.Boot)
 	if forgotWork {
 		c.disownQueuedSaves()
 	}

@@ -39,9 +39,10 @@ type Config struct {
 	// Outside, if set, is a directory beyond the state's that need last only as long as running programs do.
 	Outside disk.FS
 	// Lasting, if set, is another, which outlasts the machine's next start too.
-	Lasting disk.FS
-	Boot    uint64      // Differs after each start of the machine.
-	Self    vfs.Process // The client's own, if Processes can describe it.
+	Lasting  disk.FS
+	NotesKey [32]byte    // Seals the names that are noted there.
+	Boot     uint64      // Differs after each start of the machine.
+	Self     vfs.Process // The client's own, if Processes can describe it.
 	// FirstNumber is below those of all new nodes and handles.
 	FirstNumber uint64
 	// Budget is the most bytes of content to keep. Zero means as many as fit.

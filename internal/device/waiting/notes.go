@@ -66,11 +66,11 @@ func (k *Keeper) Changed(change tree.Change) {
 // Recall opens the notes in a home, which may be nil, before recovery changes any entry. What the index never heard of is lost:
 // a rebuild finds out what became of it, and otherwise the whole state has gone back, and its bytes with it.
 // It reports whether that happened since the machine started, and so under running programs.
-func (k *Keeper) Recall(home disk.FS, boot uint64) (wentBack bool) {
+func (k *Keeper) Recall(home disk.FS, key Key, boot uint64) (wentBack bool) {
 	if home == nil {
 		return false
 	}
-	unsent, run, notes := OpenUnsent(home, boot)
+	unsent, run, notes := OpenUnsent(home, key, boot)
 	known, lost := tree.DecodeCount(k.Index.Get(k.Noted.Key())), map[string][]Op{}
 	k.notes, k.lastNote = unsent, max(known, run.Serial)
 	for _, note := range notes {
@@ -80,6 +80,7 @@ func (k *Keeper) Recall(home disk.FS, boot uint64) (wentBack bool) {
 		}
 		if e.Entry != nil && k.noteOf(e).Sum == note.Sum {
 			note.Serial, note.Unrecorded = min(note.Serial, k.lastNote), false
+			note.setNames(k.noteOf(e).names()) // A new enrolment changes the key.
 			k.notes.Add(note)
 		} else if note.Serial > known && (!note.OnlyHeld || !k.Core.InDoubt()) { // A rebuild finds drafts by their journal.
 			note.Unsure = !run.Stopped && run.Boot != boot

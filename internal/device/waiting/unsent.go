@@ -2,6 +2,7 @@ package waiting
 
 import (
 	"cmp"
+	"crypto/cipher"
 	"encoding/json"
 	"maps"
 	"os"
@@ -27,6 +28,7 @@ type Note struct {
 	Sum        uint64 // Tells this difference from any other.
 	OnlyHeld   bool   // It is of a held draft, and the content that it names is no unsent save.
 	Unrecorded bool   `json:",omitempty"` // The index could not be written, so its lacking this is no sign of a rollback.
+	Sealed     []byte `json:",omitempty"` // On disk only, in place of its names.
 	Run        *Run   `json:",omitempty"` // If set, it is of no file.
 }
 
@@ -43,6 +45,7 @@ type fileID struct{ folder, file uint64 }
 // It syncs only as it closes, so it knows of a change at once. It is best effort: a failed write loses notes.
 type Unsent struct {
 	home disk.FS
+	box  cipher.AEAD
 
 	mu        sync.Mutex
 	live      map[fileID]*Note
@@ -57,8 +60,8 @@ type Unsent struct {
 }
 
 // OpenUnsent returns the last run and the notes that it left, oldest first. None is live until it is added again.
-func OpenUnsent(home disk.FS, boot uint64) (_ *Unsent, run Run, _ []*Note) {
-	last := &Unsent{live: map[fileID]*Note{}}
+func OpenUnsent(home disk.FS, key Key, boot uint64) (_ *Unsent, run Run, _ []*Note) {
+	last, box := &Unsent{live: map[fileID]*Note{}}, key.box()
 	lines, _ := readLines(home, UnsentName)
 	for _, line := range lines {
 		if note := new(Note); json.Unmarshal(line, note) == nil && note.Version == version {
@@ -68,16 +71,17 @@ func OpenUnsent(home disk.FS, boot uint64) (_ *Unsent, run Run, _ []*Note) {
 			if note.Run != nil {
 				run.Boot, run.Stopped = note.Run.Boot, note.Run.Stopped
 			} else {
+				note.unseal(box)
 				last.Add(note)
 			}
 		}
 	}
-	return &Unsent{home: home, live: map[fileID]*Note{}, run: Run{Boot: boot}}, run, last.all()
+	return &Unsent{home: home, box: box, live: map[fileID]*Note{}, run: Run{Boot: boot}}, run, last.all()
 }
 
-func encodeNotes(notes []*Note) (data []byte) {
+func (u *Unsent) encode(notes []*Note) (data []byte) {
 	for _, note := range notes {
-		line, _ := json.Marshal(note) // It has no way to fail.
+		line, _ := json.Marshal(note.sealed(u.box)) // It has no way to fail.
 		data = append(append(data, line...), '\n')
 	}
 	return data
@@ -149,7 +153,7 @@ func (u *Unsent) append(notes []*Note, live int) {
 	if len(notes) == 0 {
 		return
 	}
-	data := encodeNotes(notes)
+	data := u.encode(notes)
 	if _, err := u.log.WriteAt(data, u.size); err != nil {
 		u.close()
 		u.rest = live
