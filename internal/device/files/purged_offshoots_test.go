@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"vouch/internal/wire"
 )
 
 func TestAPurgeTakesADatabaseThatWasStillOpen(t *testing.T) {
@@ -43,5 +45,53 @@ func TestAPurgeTakesAQueuedEditThatHadLostARaceButNoFileOfItsOwn(t *testing.T) {
 			a.resumeUploads()
 			require.Len(t, brief(requireSame(a, b)), left)
 		})
+	}
+}
+
+func TestNoUnsentTwinBringsAPurgedFileBack(t *testing.T) {
+	saveAside := func(m *member, text string) {
+		m.write("sedAb12Cd", text)
+		m.rename("pay", "pay.bak")
+		m.rename("sedAb12Cd", "pay")
+	}
+	for name, c := range map[string]struct {
+		change      func(m *member)
+		synced      tree
+		quarantined int
+	}{
+		"a backup by renaming": {func(m *member) { saveAside(m, "clean") }, tree{}, 0},
+		"a backup by copying":  {func(m *member) { m.write("pay~", m.read("pay")); m.write("pay", "clean") }, tree{}, 0},
+		"a backup of an edit": {func(m *member) {
+			m.write("pay", "figures, and more")
+			time.Sleep(time.Minute)
+			saveAside(m, "clean")
+		}, tree{}, 0},
+		"a copy":                  {func(m *member) { m.write("mine", m.read("pay")) }, tree{}, 1},
+		"a copy of a deleted one": {func(m *member) { m.write("mine", m.read("pay")); m.remove("pay") }, tree{}, 1},
+		"a hard link":             {func(m *member) { require.NoError(m.t, m.tryLink("pay", "mine")) }, tree{}, 0},
+		"other work":              {func(m *member) { m.write("pay.bak", "work") }, tree{"pay.bak": "work"}, 0},
+	} {
+		for _, by := range []string{"log", "snapshot"} {
+			t.Run(name+"/"+by, func(t *testing.T) {
+				inBubble(t, func(t *testing.T, s *servers) {
+					a, b := s.join("a"), s.join("b")
+					a.write("pay", "figures")
+					settle(a, b)
+					b.disconnect()
+					c.change(b)
+					time.Sleep(time.Minute)
+					s.purge(a.purgeOf("pay"))
+					if by == "snapshot" {
+						s.meta.Apply(&wire.ShardCommand{Usage: &wire.UsageCommand{Folder: folderID, DropThrough: 2}})
+					}
+					b.connect()
+					settle(a, b)
+					require.Equal(t, c.synced, requireSame(a, b))
+					require.Equal(t, c.synced, b.plainTree())
+					require.EqualValues(t, c.quarantined, b.Status().Quarantined)
+					require.NoError(t, b.Audit())
+				})
+			})
+		}
 	}
 }

@@ -117,7 +117,8 @@ func (p Purger) Take(folder uint64, purges []*wire.Purge) error {
 	if len(purges) == 0 {
 		return nil
 	}
-	d, offshoots := newDoomed(folder), p.offshoots(folder)
+	d := newDoomed(folder)
+	offshoots, unsent := p.survey(folder)
 	tree.InChunks(p.Core, purges, func(purge *wire.Purge) {
 		f := tree.FolderWithID(p.Core, folder)
 		if f == nil || purge.File <= wire.RootDirectory {
@@ -131,6 +132,7 @@ func (p Purger) Take(folder uint64, purges []*wire.Purge) error {
 				p.Core.SetAsideSince(e.Key, purge.TimeNs, savedBetween)
 			} else {
 				d.paths[within] = true
+				p.takeTwins(d, purge, e, unsent)
 			}
 			p.Core.Drop(e.Key)
 		}
@@ -162,20 +164,24 @@ func (p Purger) stemOf(e tree.File) uint64 {
 	return e.Continues
 }
 
-// offshoots lists such entries by that file. The core is not locked.
-func (p Purger) offshoots(folder uint64) map[uint64][]tree.Key {
-	found := map[uint64][]tree.Key{}
+// survey lists such entries by that file, and the files that the servers have yet to hear of by their content. The core is not locked.
+func (p Purger) survey(folder uint64) (offshoots map[uint64][]tree.Key, unsent map[entry.ContentKey][]tree.Key) {
+	offshoots, unsent = map[uint64][]tree.Key{}, map[entry.ContentKey][]tree.Key{}
 	for _, f := range tree.AllFolders(p.Core) {
 		if f.Id != folder {
 			continue
 		}
 		p.Core.Skim(f, func(uint64, entry.Plain) bool { return false }, func(e tree.File) {
 			if stem := p.stemOf(e); stem != 0 {
-				found[stem] = append(found[stem], e.Key)
+				offshoots[stem] = append(offshoots[stem], e.Key)
+			}
+			if isUnsentFile(e) {
+				content := entry.KeyOf(e.Saved.Content)
+				unsent[content] = append(unsent[content], e.Key)
 			}
 		})
 	}
-	return found
+	return offshoots, unsent
 }
 
 func sumOf(within []byte) uint64 {
