@@ -75,7 +75,7 @@ func (a *Admin) changeTrust(ctx context.Context, change *wire.TrustChange) error
 		}
 	}
 	err := a.Meta.ChangeTrust(ctx, change)
-	if err == nil && (change.RemoveAdmins != nil || change.Rotate != nil) { // Those end tokens.
+	if err == nil && (change.RemoveAdmins != nil || change.Rotate != nil || change.Retire != 0) { // Those end tokens.
 		a.keepDecisions(ctx)
 	}
 	return err

@@ -294,6 +294,9 @@ func (e *edit) follow(one *wire.Restriction) (action string, _ error) {
 	if !known {
 		return "pass over what concerns something that is deleted", nil
 	}
+	if one.Kind == wire.Restriction_DISABLING && one.Permission != wire.Permission_NONE && !e.hearsay && e.command.Format >= formats.Deactivations {
+		e.dropAccountBefore(loadParty(e.tx, one.Device), one.TimeNs)
+	}
 	allowed := access.Of(one).Within(e.ceiling(one, had))
 	switch anything := allowed.Permission != wire.Permission_NONE; {
 	case allowed == had, one.Kind == wire.Restriction_FARM_TOKEN && !allowed.Narrows(had):

@@ -102,6 +102,13 @@ func (m *machine) dropAccount(user *wire.Party) {
 	}
 }
 
+// dropAccountBefore repeats what a lost enabling did to a user who is enabled. One who is not needs the account, to be kept out by it.
+func (m *machine) dropAccountBefore(user *wire.Party, enabledNs int64) {
+	if !user.Disabled && kv.Load[wire.Account](m.tx, accountKey(user)).GetSinceNs() < enabledNs {
+		m.dropAccount(user)
+	}
+}
+
 func (m *machine) setAccount(user *wire.Party, account *wire.Account) {
 	m.dropAccount(user)
 	m.tx.Set(subjectKey(account), []byte(grantee(user)))
