@@ -50,13 +50,13 @@ func (s *Server) overQuota() (folders []uint64) {
 }
 
 // admitBlocks fails with a deferral if the blocks, which have one length each, may not be stored now.
-func (s *Server) admitBlocks(ctx context.Context, folder uint64, hashes []wire.Hash, lengths []uint32) error {
+func (s *Server) admitBlocks(ctx context.Context, folder uint64, hashes []wire.Hash, lengths []uint32, forSave bool) error {
 	r := s.roomOf(folder)
 	if err := s.checkReserve(ctx, folder, r); err != nil || r.unlimited.age() < unlimitedFor {
 		return err
 	}
 	asked := time.Now()
-	reply, err := s.meta.Admit(ctx, &wire.UsageCommand{Folder: folder, Hashes: wire.JoinHashes(hashes), Lengths: lengths})
+	reply, err := s.meta.Admit(ctx, &wire.UsageCommand{Folder: folder, Hashes: wire.JoinHashes(hashes), Lengths: lengths, ForSave: forSave})
 	if reply.GetUnlimited() || rpc.CodeOf(err) == rpc.Invalid { // A server that lacks the call has no quotas.
 		r.unlimited.set(asked)
 		return nil
@@ -100,7 +100,7 @@ func (job *storing) putBlocks(ctx context.Context, blocks []blockclient.Block) (
 		for i, block := range blocks {
 			hashes[i], lengths[i] = block.Hash, uint32(len(block.Data))
 		}
-		err = s.admitBlocks(ctx, job.folder, hashes, lengths)
+		err = s.admitBlocks(ctx, job.folder, hashes, lengths, false)
 	} else {
 		err = s.checkReserve(ctx, job.folder, r)
 	}

@@ -28,7 +28,7 @@ func (s *Server) missing(ctx context.Context, c *session, request *wire.MissingR
 	if err != nil {
 		return nil, err
 	}
-	refusal := s.admitBlocks(ctx, folder, slices.Concat(hashes, wire.SplitHashes(request.Later)), slices.Concat(lengths, request.LaterLengths))
+	refusal := s.admitBlocks(ctx, folder, slices.Concat(hashes, wire.SplitHashes(request.Later)), slices.Concat(lengths, request.LaterLengths), request.ForSave)
 	if refusal != nil && !errors.Is(refusal, blockclient.ErrInReserve) { // The reserve stops only what is missing.
 		return nil, refusal
 	}

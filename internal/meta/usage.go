@@ -41,6 +41,7 @@ func (s *Server) registerUsageCalls(mux *rpc.Mux) {
 // admitUploads writes to the log only for blocks that fit and are new.
 func (s *Server) admitUploads(ctx context.Context, _ *rpc.Conn, request *wire.UsageCommand) (*wire.AdmitReply, error) {
 	command := &wire.UsageCommand{Folder: request.Folder, Hashes: request.Hashes, Lengths: request.Lengths}
+	command.ForSave = request.ForSave && s.commandFormat(wire.ShardOf(command.Folder)) >= formats.RoomForSaves
 	admission, err := readShard(ctx, s, wire.ShardOf(command.Folder), func(r kv.Reader) (folder.Admission, error) { return folder.Admit(r, command) })
 	if err == nil {
 		err = admission.Deferral.Err()

@@ -901,6 +901,7 @@ type MissingRequest struct {
 	// The rest of the same save, which is admitted with these and asked about later.
 	Later         []byte   `protobuf:"bytes,4,opt,name=later,proto3" json:"later,omitempty"`
 	LaterLengths  []uint32 `protobuf:"varint,5,rep,packed,name=later_lengths,json=laterLengths,proto3" json:"later_lengths,omitempty"`
+	ForSave       bool     `protobuf:"varint,6,opt,name=for_save,json=forSave,proto3" json:"for_save,omitempty"` // They are what a finished save lacks, and neither early blocks nor pieces.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -968,6 +969,13 @@ func (x *MissingRequest) GetLaterLengths() []uint32 {
 		return x.LaterLengths
 	}
 	return nil
+}
+
+func (x *MissingRequest) GetForSave() bool {
+	if x != nil {
+		return x.ForSave
+	}
+	return false
 }
 
 // KeepRequest starts the grace of uploaded blocks again, since their commit is yet to come.
@@ -2440,13 +2448,14 @@ const file_gateway_proto_rawDesc = "" +
 	"\x06ticket\x18) \x01(\x04R\x06ticket\x12\x1d\n" +
 	"\n" +
 	"brake_used\x18( \x01(\x03R\tbrakeUsed\x12\x13\n" +
-	"\x04busy\x18\xaa\x01 \x01(\bR\x04busy\"\x95\x01\n" +
+	"\x04busy\x18\xaa\x01 \x01(\bR\x04busy\"\xb0\x01\n" +
 	"\x0eMissingRequest\x12\x16\n" +
 	"\x06folder\x18\x01 \x01(\x04R\x06folder\x12\x16\n" +
 	"\x06hashes\x18\x02 \x01(\fR\x06hashes\x12\x18\n" +
 	"\alengths\x18\x03 \x03(\rR\alengths\x12\x14\n" +
 	"\x05later\x18\x04 \x01(\fR\x05later\x12#\n" +
-	"\rlater_lengths\x18\x05 \x03(\rR\flaterLengths\"=\n" +
+	"\rlater_lengths\x18\x05 \x03(\rR\flaterLengths\x12\x19\n" +
+	"\bfor_save\x18\x06 \x01(\bR\aforSave\"=\n" +
 	"\vKeepRequest\x12\x16\n" +
 	"\x06folder\x18\x01 \x01(\x04R\x06folder\x12\x16\n" +
 	"\x06hashes\x18\x02 \x01(\fR\x06hashes\"&\n" +

@@ -190,6 +190,7 @@ type UsageCommand struct {
 	ForgetUploadsAfterNs *int64                 `protobuf:"varint,7,opt,name=forget_uploads_after_ns,json=forgetUploadsAfterNs,proto3,oneof" json:"forget_uploads_after_ns,omitempty"` // Forget the uploads that are this old.
 	Id                   []byte                 `protobuf:"bytes,20,opt,name=id,proto3" json:"id,omitempty"`                                                                           // With a quota: random, so that a late copy does not undo a later one.
 	Erased               uint64                 `protobuf:"varint,8,opt,name=erased,proto3" json:"erased,omitempty"`                                                                   // As in Usage.
+	ForSave              bool                   `protobuf:"varint,9,opt,name=for_save,json=forSave,proto3" json:"for_save,omitempty"`                                                  // Of the uploads, as in MissingRequest.
 	unknownFields        protoimpl.UnknownFields
 	sizeCache            protoimpl.SizeCache
 }
@@ -285,6 +286,13 @@ func (x *UsageCommand) GetErased() uint64 {
 		return x.Erased
 	}
 	return 0
+}
+
+func (x *UsageCommand) GetForSave() bool {
+	if x != nil {
+		return x.ForSave
+	}
+	return false
 }
 
 type AdmitReply struct {
@@ -529,7 +537,7 @@ const file_usage_proto_rawDesc = "" +
 	"\x06erased\x18\b \x01(\x04R\x06erased\"9\n" +
 	"\x06Upload\x12\x16\n" +
 	"\x06length\x18\x01 \x01(\rR\x06length\x12\x17\n" +
-	"\atime_ns\x18\x02 \x01(\x03R\x06timeNs\"\xb6\x02\n" +
+	"\atime_ns\x18\x02 \x01(\x03R\x06timeNs\"\xd1\x02\n" +
 	"\fUsageCommand\x12\x16\n" +
 	"\x06folder\x18\x01 \x01(\x04R\x06folder\x12\x19\n" +
 	"\x05quota\x18\x02 \x01(\x04H\x00R\x05quota\x88\x01\x01\x12\x14\n" +
@@ -539,7 +547,8 @@ const file_usage_proto_rawDesc = "" +
 	"\fdrop_through\x18\x06 \x01(\x04R\vdropThrough\x12:\n" +
 	"\x17forget_uploads_after_ns\x18\a \x01(\x03H\x01R\x14forgetUploadsAfterNs\x88\x01\x01\x12\x0e\n" +
 	"\x02id\x18\x14 \x01(\fR\x02id\x12\x16\n" +
-	"\x06erased\x18\b \x01(\x04R\x06erasedB\b\n" +
+	"\x06erased\x18\b \x01(\x04R\x06erased\x12\x19\n" +
+	"\bfor_save\x18\t \x01(\bR\aforSaveB\b\n" +
 	"\x06_quotaB\x1a\n" +
 	"\x18_forget_uploads_after_ns\"*\n" +
 	"\n" +

@@ -70,6 +70,7 @@ func (m *UsageCommand) CloneVT() *UsageCommand {
 	r.Count = m.Count
 	r.DropThrough = m.DropThrough
 	r.Erased = m.Erased
+	r.ForSave = m.ForSave
 	if rhs := m.Quota; rhs != nil {
 		tmpVal := *rhs
 		r.Quota = &tmpVal
@@ -284,6 +285,9 @@ func (this *UsageCommand) EqualVT(that *UsageCommand) bool {
 		return false
 	}
 	if this.Erased != that.Erased {
+		return false
+	}
+	if this.ForSave != that.ForSave {
 		return false
 	}
 	if string(this.Id) != string(that.Id) {
@@ -567,6 +571,16 @@ func (m *UsageCommand) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1
 		i--
 		dAtA[i] = 0xa2
+	}
+	if m.ForSave {
+		i--
+		if m.ForSave {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x48
 	}
 	if m.Erased != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Erased))
@@ -936,6 +950,9 @@ func (m *UsageCommand) SizeVT() (n int) {
 	}
 	if m.Erased != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Erased))
+	}
+	if m.ForSave {
+		n += 2
 	}
 	l = len(m.Id)
 	if l > 0 {
@@ -1571,6 +1588,26 @@ func (m *UsageCommand) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ForSave", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ForSave = bool(v != 0)
 		case 20:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Id", wireType)
@@ -2657,6 +2694,26 @@ func (m *UsageCommand) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ForSave", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ForSave = bool(v != 0)
 		case 20:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Id", wireType)

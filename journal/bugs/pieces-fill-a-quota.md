@@ -3,5 +3,10 @@
 - **How it showed:** 12 MiB went up at 3 Mbit into an empty folder with a quota of 20 MiB, while both gateways were killed every 9 s. After nine kills 28.5 MiB had been sent, and the file had not arrived.
   It did once the link was sound, and then a colleague's 5 MiB did not fit.
 - **Cause:** each piece counts as an upload for an hour, beside the block that it was joined into.
-- **Not fixed.** The pieces do take that room until they are collected, so just forgetting them would let a device store without limit. The join has to free them.
-- **The same cause** refuses a file that was written in two passes (`pressure/file-written-in-two-passes-is-refused-by-a-quota-that-it-fits`). Weighed, and not built: sending nothing early under a quota, which costs every large save its head start; and a second allowance for pieces and early blocks, which mends both but changes a shard's rule, and lets a folder take more than twice its quota.
+- **The same cause** refused a file that was written in two passes: the first went up early, and counted against the save.
+- **Fix:** A device says when it asks on behalf of a finished save. If that fits beside what is stored, it is admitted until stored and uploading together are twice the quota (shard format 7).
+  Early blocks and pieces stop at the quota as before, so they alone never keep out a save that fits. A small save that was sent unasked and is refused asks at once.
+- **Weighed:** Forgetting the pieces lets a device store without limit, since they take their room until they are collected. Sending nothing early under a quota costs every large save its head start.
+- **Cost:** At worst a folder has three times its quota on the disks for an hour, where it had twice. Two saves that fit only one at a time may both go up, and the second then waits for its commit.
+- **Still open:** Once the quota is full of pieces, an upload stops resuming and sends whole blocks.
+- **Tests:** `TestUploadsOfNoSaveLeaveRoomForOneThatFits`, and the scripts `pieces-of-a-resumed-upload-fill-the-quota` and `file-written-in-two-passes-is-refused-by-a-quota-that-it-fits`.

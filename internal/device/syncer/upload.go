@@ -85,7 +85,9 @@ func (s *Sender) upload(ctx context.Context, upload *outbox.Upload) error {
 			<-released
 			count(theirs[i])
 		}
-		if err := round.Wait(); err != nil || upload.IsEarly() { // What another has claimed needs no head start.
+		if err := round.Wait(); !ask && !upload.IsEarly() && wire.DeferralIn(err).GetReason() == wire.OverQuota {
+			theirs = pending // A quota has more room for what is known to be a save.
+		} else if err != nil || upload.IsEarly() { // What another has claimed needs no head start.
 			return err
 		}
 		pending, ask = theirs, true
@@ -121,7 +123,7 @@ func (s *Sender) putMissing(ctx context.Context, upload *outbox.Upload, blocks [
 			if i == 0 { // A quota admits all of a save, or none.
 				later = blocks[len(asked):]
 			}
-			missing, err = s.missing(putCtx, upload.Folder, asked, later)
+			missing, err = s.missing(putCtx, upload, asked, later)
 		}
 		if failed := err != nil || putCtx.Err() != nil; failed || ask && !missing[block.Hash] {
 			finish(block, !failed)
@@ -140,8 +142,8 @@ func (s *Sender) putMissing(ctx context.Context, upload *outbox.Upload, blocks [
 	return cmp.Or(puts.Wait(), err, ctx.Err())
 }
 
-func (s *Sender) missing(ctx context.Context, folder uint64, blocks, later []outbox.Block) (map[wire.Hash]bool, error) {
-	request := &wire.MissingRequest{Folder: folder}
+func (s *Sender) missing(ctx context.Context, upload *outbox.Upload, blocks, later []outbox.Block) (map[wire.Hash]bool, error) {
+	request := &wire.MissingRequest{Folder: upload.Folder, ForSave: !upload.IsEarly()}
 	request.Hashes, request.Lengths = describe(blocks)
 	request.Later, request.LaterLengths = describe(later)
 	reply, err := s.gateway.Missing(ctx, request)

@@ -14,6 +14,7 @@ import (
 // A quota bounds what commits add, exactly. Blocks that come ahead of a commit are admitted first, and
 // count beside the stored ones until they are committed or forgotten. They never hold up a commit,
 // so an abandoned upload cannot stop small saves. Whatever needs no new block always passes.
+// Early blocks and pieces may be of no save in the end, so a save that fits by itself has a second quota's worth beyond them.
 
 // UploadPatience is how long an upload counts without a commit. Collection takes its blocks then.
 const UploadPatience = time.Hour
@@ -91,17 +92,22 @@ func (v view) admission(usage *wire.Usage, command *wire.UsageCommand) Admission
 	if usage.Quota == 0 {
 		return Admission{Unlimited: true}
 	}
-	fresh, needed := map[wire.Hash]uint32{}, uint64(0)
+	fresh, needed, whole := map[wire.Hash]uint32{}, uint64(0), uint64(0)
 	for i, hash := range wire.SplitHashes(command.Hashes) {
 		if i >= len(command.Lengths) || v.references(hash) != 0 {
 			continue
 		}
 		length := min(command.Lengths[i], wire.BlockSize)
+		whole += uint64(length)
 		if counted := max(v.upload(usage, hash), uint64(fresh[hash])); uint64(length) > counted {
 			fresh[hash], needed = length, needed+uint64(length)-counted
 		}
 	}
-	if deferral := fit(usage, usage.UploadBytes, needed); deferral != nil {
+	deferral := fit(usage, usage.UploadBytes, needed)
+	if deferral != nil && command.ForSave && fit(usage, usage.UploadBytes-min(usage.UploadBytes, usage.Quota), needed) == nil {
+		deferral = fit(usage, 0, whole)
+	}
+	if deferral != nil {
 		return Admission{Deferral: deferral}
 	}
 	return Admission{New: fresh}

@@ -182,6 +182,22 @@ func TestUploadsCountUntilTheyAreCommittedOrForgotten(t *testing.T) {
 	require.Equal(t, uint64(30), w.usage().UploadBytes)
 }
 
+func TestUploadsOfNoSaveLeaveRoomForOneThatFits(t *testing.T) {
+	w := newWorld(t)
+	admits := func(forSave bool, name string, size int) bool {
+		content := w.file(name, size).Content
+		return w.changeUsage(&wire.UsageCommand{Hashes: content.Hashes, Lengths: []uint32{uint32(size)}, ForSave: forSave}).Deferral == nil
+	}
+	w.changeUsage(&wire.UsageCommand{Quota: new(uint64(100))})
+	require.Nil(t, w.offer(w.file("stored", 30)))
+	require.True(t, admits(false, "first pass", 70))
+	require.False(t, admits(false, "second pass", 1))
+	require.False(t, admits(true, "too large", 71))
+	require.True(t, admits(true, "fits", 69))
+	require.True(t, admits(true, "the rest of twice the quota", 31))
+	require.False(t, admits(true, "past that", 1))
+}
+
 // watched notes which keys are read.
 type watched struct {
 	kv.Tx

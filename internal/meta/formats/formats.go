@@ -58,6 +58,7 @@ const (
 	MovedMarks    = 7 // A revision says that it ends a move to another folder, and no deletion beats a move onto an equal file.
 	PlacesSeen    = 7 // A deletion that names a former place is dropped, whoever moved the file.
 	Implicated    = 7 // Damage says whether the device was ever stopped for it.
+	RoomForSaves  = 7 // Uploads that no save names leave room for one that fits.
 	CrowdedXattrs = 7 // Extended attributes that cannot be merged mark their revision.
 )
 
