@@ -65,6 +65,11 @@ func (w *Watch) TurnOf(k tree.Key) uint64 {
 	return 0
 }
 
+// MayHaveSpoiled reports a file whose save has yet to be compared with what it replaced.
+func (w *Watch) MayHaveSpoiled(k tree.Key) bool {
+	return w.checks[k] != nil && len(w.checks[k].replaced) > 0
+}
+
 // Changed hears of every change to an entry.
 func (w *Watch) Changed(change tree.Change) {
 	e, last := change.After, w.checks[change.After.Key]

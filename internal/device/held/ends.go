@@ -21,7 +21,9 @@ type Shape struct {
 	head string
 	// isBlank has zeros at both ends, as room that was reserved and never filled does.
 	isBlank bool
-	isList  bool // It is text, and could be a manifest.
+	// beginsBlank has them where a format would show.
+	beginsBlank bool
+	isList      bool // It is text, and could be a manifest.
 }
 
 // ShapeOf finds no format in what cannot be read.
@@ -40,7 +42,8 @@ func shapeBy(check func(io.ReaderAt, int64) (format.Finding, error), r io.Reader
 	if err == nil && (found.Format != "" || size < format.Telling) {
 		head, _ = io.ReadAll(io.NewSectionReader(r, 0, min(size, format.Telling)))
 	}
-	return Shape{found, size, string(head), found.Format == "" && size > 0 && hasZerosAt(r, 0, size) && hasZerosAt(r, max(0, size-blankSpan), size), isList(r, size)}
+	beginsBlank := found.Format == "" && size > 0 && hasZerosAt(r, 0, size)
+	return Shape{found, size, string(head), beginsBlank && hasZerosAt(r, max(0, size-blankSpan), size), beginsBlank, isList(r, size)}
 }
 
 const (
@@ -116,6 +119,11 @@ func (s Shape) Spoils(old Shape) bool {
 		return false
 	}
 	return s.MayBeCut() && old.Format != "" && old.End != format.Cut && (s.isBlank || strings.HasPrefix(old.head, s.head))
+}
+
+// FillsIn reports room that was reserved, and whose first piece has only now come.
+func (s Shape) FillsIn(old Shape) bool {
+	return s.End == format.Cut && old.beginsBlank && old.size == s.size
 }
 
 // Unseen stands for content that is not at hand.

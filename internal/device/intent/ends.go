@@ -43,7 +43,9 @@ func (j *Judge) spoils(shape held.Shape, e tree.File, known shapes) (spoils, isK
 		return e.Agreed != nil && shape.Spoils(held.Unseen), true
 	}
 	old, isKnown := j.shapeOf(e, known)
-	return isKnown && shape.Spoils(old), isKnown
+	// Zeros that may themselves have taken a whole file's place stand for that file.
+	fillsIn := shape.FillsIn(old) && e.Doubt() == nil && !j.cfg.Aftermath.MayHaveSpoiled(e.Key)
+	return isKnown && shape.Spoils(old) && !fillsIn, isKnown
 }
 
 func (j *Judge) hasSharedSave(e tree.File) bool {
