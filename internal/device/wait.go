@@ -5,10 +5,12 @@ import (
 	"context"
 	"encoding/gob"
 	"errors"
+	"fmt"
 	"strings"
 	"time"
 
 	"vouch/internal/access"
+	"vouch/internal/clock"
 	"vouch/internal/device/local"
 	"vouch/internal/device/quarantine"
 	"vouch/internal/device/report"
@@ -17,7 +19,10 @@ import (
 
 const tellPatience = 3 * time.Second
 
-var errStopped = errors.New("those saves are on no server, and cannot leave until a person acts: see `vouch status`")
+var (
+	errStopped = errors.New("those saves are on no server, and cannot leave until a person acts: see `vouch status`")
+	errRefused = errors.New("nothing can sync until this device is enrolled again")
+)
 
 // WaitAt waits for the device that runs in state. It lists the saves that did not leave: with an error
 // those that wait for a person, and without one those that went to quarantine meanwhile.
@@ -64,15 +69,20 @@ func (d *Device) waitOrStop(ctx context.Context, s *local.Stream) error {
 	var stopped []report.Problem
 	defer d.tellHeld(ctx)
 	before, _ := d.Quarantine().List() // What cannot be listed counts as new.
-	waiting, stop := context.WithCancel(ctx)
-	defer stop()
+	waiting, stop := context.WithCancelCause(ctx)
+	defer stop(nil)
+	go func() { stop(d.awaitRefusal(waiting)) }()
 	err := d.waitForAll(waiting, func(ctx context.Context) (err error) {
 		if stopped, err = d.core.WaitOrStop(ctx); len(stopped) > 0 {
-			stop()
+			stop(nil)
 		}
 		return err
 	})
-	if len(stopped) > 0 {
+	if refusal := context.Cause(waiting); err != nil && errors.Is(refusal, errRefused) {
+		briefly, cancel := context.WithTimeout(ctx, tellPatience)
+		defer cancel()
+		return errors.Join(refusal, gob.NewEncoder(s).Encode(d.core.StoppedEverywhere(briefly)))
+	} else if len(stopped) > 0 {
 		return errors.Join(errStopped, gob.NewEncoder(s).Encode(stopped))
 	} else if err != nil {
 		return err
@@ -80,6 +90,16 @@ func (d *Device) waitOrStop(ctx context.Context, s *local.Stream) error {
 	d.settleLocks(ctx)
 	after, err := d.Quarantine().List()
 	return errors.Join(err, gob.NewEncoder(s).Encode(workSetAside(before, after)))
+}
+
+// awaitRefusal returns why the cluster refuses this device, once it does. It is nil if ctx ends first.
+func (d *Device) awaitRefusal(ctx context.Context) error {
+	for clock.Sleep(ctx, time.Second) {
+		if connection, _ := d.syncer.Status(); connection.Denied {
+			return fmt.Errorf("%w: %s", errRefused, connection.Offline)
+		}
+	}
+	return nil
 }
 
 // workSetAside lists the new items in quarantine, but for rot, which is nobody's work and has been repaired.

@@ -26,7 +26,7 @@ func (s Stops) Of(device string) []*wire.Brake {
 func alarming(stops []*wire.Brake) []*wire.Brake {
 	return filter(stops, func(b *wire.Brake) bool {
 		standing, _ := brake.Damage(b)
-		return !b.Cleared && (!b.ShutOut && !b.Revoked || standing > 0)
+		return !b.Cleared && (!b.ShutOut || standing > 0)
 	})
 }
 
@@ -70,7 +70,7 @@ func Standing(b *wire.Brake) string {
 }
 
 func describeStop(b *wire.Brake) string {
-	if b.ShutOut || b.Revoked || b.State == wire.Brake_DISCARDED {
+	if b.ShutOut || b.State == wire.Brake_DISCARDED {
 		standing, _ := brake.Damage(b)
 		return fmt.Sprintf("has left damage that passed the brake: in %q the %s that got through %s not been undone. Rewind them, or clear the alarm",
 			cmp.Or(b.FolderName, "a folder"), Standing(b), english.PluralWord(int(standing), "has", "have"))

@@ -76,8 +76,8 @@ func TestJudge(t *testing.T) {
 		"a shard does not say whom it has stopped": {func(f *Facts) { f.Stops.Missing = 1 }, counts{Braked: "unknown", Unanswered: "1"}, []string{"did not say whom"}, 0},
 		"two stopped devices are revoked, and the harm of one is undone": {func(f *Facts) {
 			f.Stops.List = []*wire.Brake{
-				{Device: "a", State: wire.Brake_DISCARDING, Revoked: true, Destroyed: 9, Harmed: &wire.Harmed{Files: 4}},
-				{Device: "b", State: wire.Brake_STOPPED, Revoked: true, Destroyed: 9, Harmed: &wire.Harmed{}},
+				{Device: "a", State: wire.Brake_DISCARDING, Revoked: true, ShutOut: true, Destroyed: 9, Harmed: &wire.Harmed{Files: 4}},
+				{Device: "b", State: wire.Brake_STOPPED, Revoked: true, ShutOut: true, Destroyed: 9, Harmed: &wire.Harmed{}},
 			}
 		}, counts{Braked: "1"}, []string{"the 4 changes that got through have not been undone"}, 0},
 		"a device holds files": {func(f *Facts) {

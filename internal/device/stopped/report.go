@@ -56,13 +56,23 @@ func (w *Work) why(f *tree.Folder, fresh bool) string {
 }
 
 // Stopped lists the files whose finished saves wait for a person. fresh says that the servers have just been asked again.
-func (c Commands) Stopped(fresh bool) (stopped []report.Problem) {
+func (c Commands) Stopped(fresh bool) []report.Problem {
+	return c.stoppedBy(func(f *tree.Folder) string { return c.w.why(f, fresh) })
+}
+
+// StoppedEverywhere is Stopped for a device that the cluster refuses.
+func (c Commands) StoppedEverywhere(ctx context.Context) []report.Problem {
+	_ = c.w.core.AwaitQueued(ctx) // What is queued by then is still worth naming.
+	return c.stoppedBy(func(*tree.Folder) string { return noAccess })
+}
+
+func (c Commands) stoppedBy(reasonIn func(*tree.Folder) string) (stopped []report.Problem) {
 	core, why := c.w.core, map[string]string{}
 	for _, f := range tree.AllFolders(core) {
 		var ops []tree.Op
 		var reason string
 		core.Locked(func() {
-			if reason = c.w.why(f, fresh); reason != "" {
+			if reason = reasonIn(f); reason != "" {
 				ops = c.w.unsent(f)
 			}
 		})
