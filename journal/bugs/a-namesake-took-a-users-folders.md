@@ -13,5 +13,5 @@
 - **Cost:** A provider that sends neither its SCIM id as the subject nor `email_verified` needs `--user-claim preferred_username` for people's first sign-ins.
   The tests' provider now sends verified addresses, and has a second client. `scim-cannot-reactivate-after-a-restore.py` now gives Ana her own subject as `externalId`.
 - **Still open:** A user who has only a name, as after `user add ana`, goes to the first account of that name. The real Ana and a namesake send the same claims but for a subject that nothing here knows.
-  Refusing both would end `user add` with sign-in at its default settings; it needs a way to give such a user an address first. The last release's manual and ten scripts of `issues` use just that order. Keeping the account across `user enable` would end the one way to hand a user to another account. Marked test: `TestAUserWhoHasOnlyANameIsNotTakenByANamesake`.
+  Refusing both would end `user add` with sign-in at its default settings; it needs a way to give such a user an address first. The last release's manual and ten scripts of `issues` use just that order. Keeping the account across `user enable` would end the one way to hand a user to another account. Weighed again: taking a name only if it is the subject, or begins a verified address, still refuses a provider that sends just a name, as those scripts' does, and admits `ana@` of any domain. Marked test: `TestAUserWhoHasOnlyANameIsNotTakenByANamesake`.
 - **Tests:** `TestANameAloneDoesNotMakeANewAccountAUser`, `TestAccountsOutlastANewClientID`, `TestWhichNewAccountMayBeAUser`, `TestAccountsAreCarriedToAClientThatAnEarlierFormatSet`, and `issues/sign-in`.
