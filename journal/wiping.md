@@ -29,4 +29,6 @@ These are open, as `issues/unfinished-wipes`. Each way to end one that was weigh
 | An unsent copy, link or move to another folder of a synced file | Drop it, since the servers have equal bytes | Their revision may be deleted and expire before the laptop is found. Keeping the name alone fails across folders, whose blocks are apart |
 | Everything, after a lost index | Ask the servers by content | A revoked key could then test guesses at files that it never had |
 
+Weighed again: a copy could keep its name and op and lose only its bytes. But a proof also accounts for a revision that an order has dropped, whose blocks are gone, so the copy's bytes may be the last. That would trade a leak which the report names for a silent loss.
+
 Freed disk blocks are not overwritten.

@@ -52,7 +52,7 @@ func (a *Archive) Drop(ctx context.Context, numbers []int) (freed uint64, _ erro
 	defer a.keepRoom()
 	if err := a.eachGroup(ctx, 0, len(kept[0].Groups), func(ctx context.Context, s store) error {
 		_, err := s.needed(ctx, kept, func(wire.BlockKey) bool { return false })
-		return err
+		return cmp.Or(err, s.doubtErased(slices.Concat(kept, dropped), len(kept)+len(dropped) == len(all)))
 	}); err != nil {
 		return 0, err
 	}
@@ -75,13 +75,8 @@ func (a *Archive) Drop(ctx context.Context, numbers []int) (freed uint64, _ erro
 			found = more
 			total.Add(freed)
 		}
-		purged, err := s.purgedIn(kept[len(kept)-1])
-		for _, folder := range purged {
-			freed, err := s.erase(ctx, folder)
-			if total.Add(freed); err != nil {
-				return err
-			}
-		}
+		freed, err := s.erasePurged(ctx, kept)
+		total.Add(freed)
 		return err
 	})
 	return uint64(total.Load()), err

@@ -19,9 +19,8 @@ func block(n int) pack.Block {
 }
 
 // storeState stores a shard that retains some blocks, as an export would, and those blocks.
-func storeState(t *testing.T, s store, retains func(n int) bool) Group {
+func storeState(t *testing.T, s store, retains func(n int) bool, keys ...string) Group {
 	var blocks []pack.Block
-	var keys []string
 	for n := range manyBlocks {
 		if lower, _ := folder.BlockKeys(); retains(n) {
 			blocks, keys = append(blocks, block(n)), append(keys, string(block(n).Key.Append(lower)))
@@ -80,6 +79,35 @@ func TestASweepInManyPassesKeepsJustWhatIsNeeded(t *testing.T) {
 			require.NoError(t, err)
 			require.Equal(t, i == 0, found.Damaged > 0)
 		}
+		return nil
+	}))
+}
+
+func TestAPurgeIsErasedForUntilEveryBackupHasItAndNoLonger(t *testing.T) {
+	archive, err := Create(t.TempDir())
+	require.NoError(t, err)
+	defer archive.Close()
+	require.NoError(t, archive.withStore(t.Context(), 1, func(s store) error {
+		lower, _ := folder.PurgeKeys()
+		purge := string(lower.Number(block(0).Key.Folder).Number(7))
+		backUp := func(purges ...string) *Manifest {
+			return &Manifest{Groups: []Group{{}, storeState(t, s, func(n int) bool { return n < 9 }, purges...)}}
+		}
+		spare := 9
+		erases := func(dropped *Manifest, kept ...*Manifest) bool {
+			spare += 3 // Of the folder with the purge.
+			require.NoError(t, s.put([]pack.Block{block(spare)}))
+			require.NoError(t, s.doubtErased(append(kept, dropped), true))
+			require.NoError(t, s.sweep(t.Context(), kept))
+			freed, err := s.erasePurged(t.Context(), kept)
+			require.NoError(t, err)
+			return freed > 0
+		}
+		require.True(t, erases(backUp(), backUp(), backUp(purge)))
+		require.True(t, erases(backUp(), backUp(purge)))
+		require.False(t, erases(backUp(purge), backUp(purge)))
+		require.NoError(t, s.doubtErased([]*Manifest{backUp(), backUp(purge)}, true), "one from after a rollback, whose drop is interrupted")
+		require.True(t, erases(backUp(purge), backUp(purge)))
 		return nil
 	}))
 }

@@ -7,6 +7,7 @@
 **Cause.** Which folders to erase was worked out from the manifests about to go, and kept in memory.
 
 **Fix.** Every drop erases for every folder that has had a purge, after it has reclaimed what is wholly spare.
+It stops once an erasure has ended with every backup having the very same purges, and begins again before any backup with others is removed.
 
 | Not taken | Why |
 |---|---|
@@ -14,6 +15,6 @@
 | A note of each purge that is done | My first fix. A tester repeated a purge after a rollback, and the old note skipped it |
 | Erasing before reclaiming | Also in my first fix. It needs room for a whole pack, so on a full disk no drop ever freed anything |
 
-**Cost.** Each drop rewrites the packs that have any spare block of such a folder, where other packs wait until a tenth is spare.
+**Cost.** Until then each drop rewrites the packs that have any spare block of such a folder, where other packs wait until a tenth is spare.
 
-**Tests.** In `runbooks/`: `interrupted-drop-keeps-purged-bytes-in-the-backups`, `purge-repeated-after-a-rollback-stays-in-the-backups` and `drop-on-a-full-disk-frees-nothing-after-a-purge`.
+**Tests.** `TestAPurgeIsErasedForUntilEveryBackupHasItAndNoLonger`, and in `runbooks/`: `interrupted-drop-keeps-purged-bytes-in-the-backups`, `purge-repeated-after-a-rollback-stays-in-the-backups` and `drop-on-a-full-disk-frees-nothing-after-a-purge`.
