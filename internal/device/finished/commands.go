@@ -16,6 +16,7 @@ type Command struct {
 	Executable    string // The last part of the path.
 	Verb          string // Which of its commands it runs, if it is git.
 	ShowsProgress bool   // It is dd, and was told to.
+	Follows       bool   // It is tail or the like, and was told to.
 	IsOwn         bool   // It is a script that lies where no tool is installed.
 }
 

@@ -43,6 +43,8 @@ type history struct {
 	job       Status // That of the opener's parent, if it may have laid a pipeline or a subshell.
 	isJobLeft bool   // The script has gone on, so its end says nothing of the file.
 
+	limited ids // The programs whose last child runs until it is stopped.
+
 	heldReaders  ids
 	heldParents  ids  // Of those.
 	hasHeldInput bool // One of those opened, wrote or fed it.
@@ -172,6 +174,7 @@ func (h *history) closed(id ID, status Status, now time.Time) {
 	}
 	h.step++
 	p.closes++
+	status = h.asMeant(id, status)
 	p.closed, p.closedAt, p.atClose, p.status = h.step, now, status, Status{}
 	h.learn(id, status)
 	if len(h.programs) > 1 {
@@ -199,7 +202,7 @@ func (h *history) learn(id ID, status Status) {
 	case status.State == Unknown && p.status.hasEnded():
 		p.status.Provisional = status.Provisional
 	default:
-		p.status = status
+		p.status = h.asMeant(id, status)
 	}
 	if p.parent == 0 { // An orphan gets another.
 		p.parent = status.Parent
@@ -210,6 +213,7 @@ func (h *history) learn(id ID, status Status) {
 	if status.Command != (Command{}) {
 		p.command, p.forked = status.Command, status.Forked
 	}
+	h.noteLimited(p)
 	h.lostProducer = h.lostProducer || status.LostProducer && !p.feeds
 	p.mergesErrors = p.mergesErrors || status.MergesErrors
 	switch {

@@ -250,7 +250,7 @@ func (h *history) unlessExcused(p *program, signal Signal, verdict Verdict, save
 	}
 	for i, job := range h.ancestors(p) {
 		// An opener that closes the file itself is a shell or the like, whose own end says nothing of the job.
-		lent := job == h.opener() && job.atClose.State == Running
+		lent := job == h.opener() && job.atClose.State == Running && !h.isLimit(job.id, job.command)
 		switch {
 		case job.closed == 0:
 		case lent && i == 0 && p.forked && signal == Terminate:

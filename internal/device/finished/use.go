@@ -449,7 +449,7 @@ func (u *Use) hearNews() {
 		if u.needs(id) {
 			u.learn(id, watch.Status())
 		} else if u.find(id) == nil {
-			status := watch.Status()
+			status := u.asMeant(id, watch.Status())
 			u.stumbled, u.missed = u.stumbled || status.Stumbled(), u.missed || status.Missed && status.State == Unknown
 		}
 		if !u.needs(id) {

@@ -88,7 +88,16 @@ const (
 	Lingers
 	// ClaimsNames makes an empty file, so that others leave that name to it, and then computes.
 	ClaimsNames
+	// LimitsTime stops the command that it was given, and then exits with TimeIsUp.
+	LimitsTime
+	// RunsUntilStopped has no output that is whole only at an end of its own.
+	RunsUntilStopped
+	// Follows does so if it is told to follow a file.
+	Follows
 )
+
+// TimeIsUp is an exit code.
+const TimeIsUp = 124
 
 const (
 	viewers           = "cat less more bat batcat nl"
@@ -139,6 +148,9 @@ var table = map[Habit]string{
 	KeepsControlFile: "aria2c",
 	Lingers:          "java node nodejs deno bun dotnet mono",
 	ClaimsNames:      "blender",
+	LimitsTime:       "timeout",
+	RunsUntilStopped: "sleep ping inotifywait vmstat iostat mpstat pidstat",
+	Follows:          "tail journalctl",
 }
 
 var byName = func() map[string]Habit {

@@ -2,6 +2,7 @@ package habits
 
 import (
 	"path"
+	"regexp"
 	"slices"
 	"strings"
 )
@@ -55,6 +56,14 @@ func ChecksOut(verb string) bool {
 func Cleans(words []string) bool {
 	return slices.Contains(words, "clean") || slices.Contains(words, "cleanup")
 }
+
+// AsksToFollow reports a command line that does, of a program that Follows.
+func AsksToFollow(words []string) bool { return slices.ContainsFunc(words, followOption.MatchString) }
+
+var followOption = regexp.MustCompile(`^(-[0-9qvxe]*[fF][a-z0-9+]*|--follow(=.*)?)$`)
+
+// IsStage reports a directory in which a copier keeps the next versions of the files beside it. These are rsync's.
+func IsStage(name string) bool { return name == ".~tmp~" || name == ".rsync-partial" }
 
 // IsSamba goes by a thread's name. A server that has a client adds that one's address to its own.
 func IsSamba(thread string) bool {

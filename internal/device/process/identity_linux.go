@@ -61,6 +61,8 @@ func (w *watch) identify(stat threadStat) {
 		}
 	case habits.ReportsProgress.Of(w.command.Executable):
 		w.command.ShowsProgress = slices.Contains(words(), "status=progress")
+	case habits.Follows.Of(name):
+		w.command.Follows = habits.AsksToFollow(words())
 	}
 	isUnnamed := habits.Interprets.Of(name) || habits.HidesName.Of(name)
 	if isUnnamed || name != w.command.Executable && (habits.Interprets.Of(w.command.Executable) || w.command.IsShell()) {

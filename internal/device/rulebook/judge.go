@@ -4,6 +4,7 @@ import (
 	"cmp"
 
 	"vouch/internal/device/entry"
+	"vouch/internal/device/habits"
 	"vouch/internal/device/sharing"
 	"vouch/internal/device/tree"
 	"vouch/internal/wire"
@@ -59,7 +60,7 @@ func (b *Book) judge(e tree.File) sharing.Verdict {
 	if e.Intended != nil {
 		match = max(match, b.Match(e, e.Intended))
 	}
-	if stage := parent.GetPlace(); sharing.IsStage(string(stage.GetName())) {
+	if stage := parent.GetPlace(); habits.IsStage(string(stage.GetName())) {
 		match = max(match, b.Match(e, tree.PlaceIn(stage.Directory, name)))
 	}
 	unread := b.unreadAbove(e) != nil

@@ -124,9 +124,6 @@ func IsWorkingName(name string, isDir bool) bool {
 	return working.MatchString(name) || isDir && Temporary(name)
 }
 
-// IsStage reports a directory in which a copier keeps the next versions of the files beside it. These are rsync's.
-func IsStage(name string) bool { return name == ".~tmp~" || name == ".rsync-partial" }
-
 // Original returns the name that this one is an editor's backup or working copy of, or "".
 func Original(name string) string {
 	if !mayBeBackup(name) {
