@@ -78,8 +78,7 @@ func (m *Move) Renamed(e tree.File) {
 	case e.Saved == nil:
 	case program != nil:
 		j.carryOrigin(program, e)
-		program.Save(j.rivalOf(e, e.Place), j.TargetOf(e))
-		j.letSaveFinish(e, program)
+		j.recordSave(program, j.rivalOf(e, e.Place), e)
 	case e.Kind == wire.Kind_FILE && entry.VersionOf(e.Saved).Theirs == 0: // If it replaces its equal, it begins a new history, but holds what that did.
 		if theirs, arrived := j.seen.LeftEqual(j.TargetOf(e)); theirs != 0 {
 			j.markAsBuiltOn(e, theirs, arrived)

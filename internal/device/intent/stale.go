@@ -162,7 +162,14 @@ func (j *Judge) Save(program *seen.Program, e tree.File, save func()) {
 	if save(); replaced.Content == 0 {
 		j.carryOrigin(program, e)
 	}
-	program.Save(replaced, j.TargetOf(e))
+	j.recordSave(program, replaced, e)
+}
+
+func (j *Judge) recordSave(program *seen.Program, replaced seen.Target, e tree.File) {
+	saved := j.TargetOf(e)
+	if program.Save(replaced, saved); e.Saved.GetContent().GetSize() > 0 {
+		program.Compose(saved)
+	}
 	j.letSaveFinish(e, program)
 }
 

@@ -2,27 +2,64 @@ package seen
 
 import "slices"
 
-// A count or a sum has none of a file's text. So it brings a shell up to date only if neither that nor any of its commands has taken the text.
+// A count or a sum has none of a file's text. So it brings a shell up to date only if neither that nor any of its commands has taken or written the text.
 
 // counts are kept in memory alone. A shell with a record and none of these may hold the text.
 type counts struct {
 	only map[uint64]bool // By path. It is false once the text has been taken.
 	// unsure are the shells for which only is true after all, if this fork becomes a command that summarises what it has just opened.
 	unsure []*Program
+	// written has what a shell's job has written, by path. That binds it only once it takes a count, which would otherwise pass for a reading.
+	written map[uint64]Record
+	// writers are the shells that know no more than that, on the same condition as unsure.
+	writers map[*Program]Record
 }
 
-func (c *counts) set(path uint64, only bool) {
+// Compose follows a Save that is not empty. The shells of p's job may still hold its text.
+func (p *Program) Compose(saved Target) {
+	for q, script := p, p.script(); q != script.parent; q = q.parent {
+		if q.info.IsShell && q.counts.set(saved.Path, false) {
+			if q.counts.written == nil {
+				q.counts.written = map[uint64]Record{}
+			}
+			q.counts.written[saved.Path] = recordOf(saved, ByReading)
+		}
+	}
+}
+
+// recallWritten runs before a listener hears of p's reading.
+func (p *Program) recallWritten(l listener, t Target) {
+	written, has := l.counts.written[t.Path]
+	if !has || !l.substitutes {
+		return
+	}
+	delete(l.counts.written, t.Path)
+	switch _, knows := l.own(t); {
+	case knows:
+	case p.info.Summarises:
+		l.put(t, written)
+	case p.info.IsShell:
+		if p.counts.writers == nil {
+			p.counts.writers = map[*Program]Record{}
+		}
+		p.counts.writers[l.Program] = written
+	}
+}
+
+func (c *counts) set(path uint64, only bool) (fits bool) {
 	if c.only == nil {
 		c.only = map[uint64]bool{}
 	}
-	if _, had := c.only[path]; had || len(c.only) < MaxRecords {
+	_, had := c.only[path]
+	if fits = had || len(c.only) < MaxRecords; fits {
 		c.only[path] = only
 	}
+	return fits
 }
 
 // noteTaking runs before those who take in p's output hear of its reading.
 func (p *Program) noteTaking(t Target) {
-	p.counts.unsure = nil
+	p.counts.unsure, p.counts.writers = nil, nil
 	for q := p; q != nil; q = q.parent {
 		if !q.info.IsShell {
 			continue
@@ -41,15 +78,19 @@ func (p *Program) noteTaking(t Target) {
 // AwaitsCommand reports whether NoteCommand must hear of p's first read from what it has just opened.
 // A shell's fork opens a command's input before it becomes that command.
 func (p *Program) AwaitsCommand() bool {
-	return len(p.counts.unsure) > 0 && slices.ContainsFunc(p.heardBy, func(l listener) bool { return l.substitutes })
+	return len(p.counts.unsure)+len(p.counts.writers) > 0 && slices.ContainsFunc(p.heardBy, func(l listener) bool { return l.substitutes })
 }
 
 // NoteCommand completes the Read of an open.
 func (p *Program) NoteCommand(t Target) {
 	if p.refresh(); p.info.Summarises {
 		for _, shell := range p.counts.unsure {
-			shell.counts.set(t.Path, true)
+			_, hasWritten := shell.counts.written[t.Path] // Its save may have been judged since the open.
+			shell.counts.set(t.Path, !hasWritten)
+		}
+		for shell, written := range p.counts.writers {
+			shell.put(t, written)
 		}
 	}
-	p.counts.unsure = nil
+	p.counts.unsure, p.counts.writers = nil, nil
 }

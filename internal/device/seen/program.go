@@ -127,6 +127,7 @@ func (p *Program) Read(t Target) {
 	p.noteViewing(t)
 	p.noteTaking(t)
 	for _, l := range p.listeners() {
+		p.recallWritten(l, t)
 		switch old, knows := l.own(t); {
 		case p.info.Summarises && old.Source == ByReading && !l.counts.only[t.Path]:
 		case l.substitutes && (knows || len(l.byPath) < MaxRecords/2): // It may hand that to its next command.
