@@ -12,7 +12,7 @@ import (
 // A rule cannot recall a file that has left. Whoever saved the file or the rule is told, until they accept that.
 
 // The second part of a key in Tables.Late.
-const lateListed, lateAccepted, lateWithheld, lateTrace, lateOrigin = 0, 1, 2, 3, 4
+const lateListed, lateAccepted, lateWithheld, lateTrace, lateOrigin, lateOriginOfName = 0, 1, 2, 3, 4, 5
 
 // IsLate reports such a file. It goes by the name that others see, which a save's steps do not change.
 func (b *Book) IsLate(e tree.File) bool {

@@ -30,7 +30,8 @@ func (b *Book) FreeName(f *tree.Folder, place *wire.Place) { b.noteName(f, place
 
 // LeaveName runs as an entry gives up a place.
 func (b *Book) LeaveName(e tree.File, place *wire.Place) {
-	if e.IsDir() && e.Place == nil {
+	if b.bequeathOrigins(e, place); e.IsDir() && e.Place == nil {
+		tree.DeleteAll(b.index, b.tables.Late.In(e.Folder, lateOriginOfName, e.ID))
 		tree.DeleteAll(b.index, b.tables.Unshared.In(e.Folder, e.ID))
 		b.forget(e.Key)
 	} else if e.IsDir() && e.Agreed != nil {

@@ -1,6 +1,7 @@
 package rulebook
 
 import (
+	"slices"
 	"strings"
 
 	"vouch/internal/device/entry"
@@ -65,24 +66,46 @@ func (b *Book) NoteLink(source, e tree.File) {
 	if source.IsDir() {
 		path += "/" + sharing.AnyName
 	}
-	b.index.Put(append(b.tables.Late.In(e.Folder, lateOrigin, e.ID), path...), tree.Present)
+	b.addOrigins(b.tables.Late.In(e.Folder, lateOrigin, e.ID), append(b.originsOf(source, source.Place), path))
+}
+
+// bequeathOrigins runs as an entry gives up a place. Most programs save by replacing the file, so the next one there has them too.
+func (b *Book) bequeathOrigins(e tree.File, place *wire.Place) {
+	if b.IsUndecided(e.Key) {
+		b.addOrigins(b.originsKey(e.Folder, place), b.originsOf(e, place))
+	}
+}
+
+func (b *Book) originsKey(f *tree.Folder, place *wire.Place) []byte {
+	return slices.Concat(b.tables.Late.In(f, lateOriginOfName, place.Directory), place.Name, []byte{0})
+}
+
+func (b *Book) addOrigins(prefix []byte, paths []string) {
+	for _, path := range paths {
+		b.index.Put(slices.Concat(prefix, []byte(path)), tree.Present)
+	}
+}
+
+// originsOf lists an entry's own, and those of the files that had a place before it.
+func (b *Book) originsOf(e tree.File, place *wire.Place) (paths []string) {
+	for _, prefix := range [][]byte{b.tables.Late.In(e.Folder, lateOrigin, e.ID), b.originsKey(e.Folder, place)} {
+		for row := range b.index.From(prefix, prefix) {
+			paths = append(paths, string(row[len(prefix):]))
+		}
+	}
+	return paths
 }
 
 func (b *Book) comesFromKeptPath(e tree.File) bool {
-	if e.Sharing != entry.Sharing_POSTPONED && e.Link == 0 {
-		return false
-	}
-	prefix := b.tables.Late.In(e.Folder, lateOrigin, e.ID)
-	for row := range b.index.From(prefix, prefix) {
-		if b.MayKeep(e.Folder, string(row[len(prefix):])) {
-			return true
-		}
-	}
-	return false
+	return (e.Sharing == entry.Sharing_POSTPONED || e.Link != 0) &&
+		slices.ContainsFunc(b.originsOf(e, e.Place), func(path string) bool { return b.MayKeep(e.Folder, path) })
 }
 
 func (b *Book) reviewOrigins(e tree.File) {
-	if !b.IsUndecided(e.Key) {
-		tree.DeleteAll(b.index, b.tables.Late.In(e.Folder, lateOrigin, e.ID))
+	if b.IsUndecided(e.Key) {
+		return
+	}
+	if tree.DeleteAll(b.index, b.tables.Late.In(e.Folder, lateOrigin, e.ID)); e.Place != nil {
+		tree.DeleteAll(b.index, b.originsKey(e.Folder, e.Place))
 	}
 }
