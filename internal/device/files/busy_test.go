@@ -1,14 +1,12 @@
 package files_test
 
 import (
-	"errors"
 	"fmt"
+	"os"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"vouch/internal/testbed/known"
 )
 
 func TestABusyNewFileLeavesThoughItsJobKnowsIgnoredOnes(t *testing.T) {
@@ -59,11 +57,51 @@ func TestACopyOfASecretThatAReaderRedactsGoesToQuarantine(t *testing.T) {
 			}
 			requireNoLeak(a, b)
 			require.Equal(t, []string{"redacted"}, s.savesOfDoc())
-			var fault error
-			if len(a.quarantined()) == 0 {
-				fault = errors.New("the first save is nowhere")
-			}
-			known.Fails(t, "is nowhere", fault)
+			require.Equal(t, []string{"secret"}, a.quarantined())
+		})
+	}
+}
+
+func TestAReadersCopyOfASharedFileIsARevision(t *testing.T) {
+	for source, isShared := range map[string]bool{"public": true, "a.key": false} {
+		inBubble(t, func(t *testing.T, s *servers) {
+			a, b := withSecrets(s)
+			b.write("public", "text")
+			settle(b, a)
+			editor := a.program()
+			editor.read("a.key")
+			editor.read("public")
+			editor.open("doc", overwrite).write(editor.read(source)).sync().close()
+			editor.open("doc", overwrite).write("edited").sync().close()
+			requireNoLeak(a, b)
+			require.Equal(t, isShared, len(s.savesOfDoc()) == 2)
+			require.Equal(t, isShared, len(a.quarantined()) == 0)
+		})
+	}
+}
+
+func TestAFsyncedSaveOfAReaderOutlastsWhateverFollowsIt(t *testing.T) {
+	add := func(m *member) { m.open("doc", os.O_WRONLY|os.O_APPEND).write("+").close() }
+	for name, c := range map[string]struct {
+		next       func(*member)
+		sent, kept []string
+	}{
+		"an edit":                   {func(m *member) { m.open("doc", os.O_WRONLY).write("FIRST").sync().close() }, []string{"FIRST"}, []string{"first"}},
+		"a rename":                  {func(m *member) { m.write("sedAb12Cd", "next"); m.rename("sedAb12Cd", "doc") }, []string{"next"}, []string{"first"}},
+		"additions":                 {func(m *member) { add(m); add(m) }, []string{"first++"}, nil},
+		"an addition and a rewrite": {func(m *member) { add(m); m.write("doc", "next") }, []string{"next"}, []string{"first+"}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			inBubble(t, func(t *testing.T, s *servers) {
+				a, b := withSecrets(s)
+				reader := a.program()
+				reader.read("a.key")
+				reader.open("doc", overwrite).write("first").sync().close()
+				c.next(reader)
+				requireNoLeak(a, b)
+				require.Equal(t, c.sent, s.savesOfDoc())
+				require.ElementsMatch(t, c.kept, a.quarantined())
+			})
 		})
 	}
 }

@@ -134,11 +134,6 @@ func TestWhatIsBuiltOrBlankedInStepsLeavesInNone(t *testing.T) {
 			}
 			m.write("doc", "blank")
 		},
-		"an edit of a fsynced copy": func(m *member) {
-			m.read("a.key")
-			m.open("doc", overwrite).write("secret").sync().close()
-			m.open("doc", os.O_WRONLY).write("blank!").sync().close()
-		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			inBubble(t, func(t *testing.T, s *servers) {

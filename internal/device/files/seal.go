@@ -94,7 +94,7 @@ func (c *Core) judge(n *node) bool {
 
 // finishSave makes a sealed version the last save of each of a node's names.
 func (c *Core) finishSave(n *node, version *content.Version) {
-	w := n.work
+	w, isSynced := n.work, n.work.Synced || c.postponed.LivesOn(c.entryOf(n).view())
 	for _, e := range c.entriesOf(n) {
 		if e.Vacated() {
 			c.publish(e, true) // The move has its own turn, and was no step of a save.
@@ -132,7 +132,7 @@ func (c *Core) finishSave(n *node, version *content.Version) {
 		saved.Doubt = doubt.IfUnread(saved.Doubt, w.Unread)
 		c.noteSaveBy(w.Author, e, saved, op, parent, e.Saved.GetContent())
 		if e.Unsent != nil {
-			e.Unsent.Synced = w.Synced
+			e.Unsent.Synced = isSynced
 		}
 		if w.Mixes && !w.Truncated {
 			c.markDoubt(e, doubt.Mixed)

@@ -8,6 +8,7 @@ import (
 
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 
+	"vouch/internal/device/entry"
 	"vouch/internal/device/finished"
 	"vouch/internal/device/habits"
 	"vouch/internal/device/seen"
@@ -106,6 +107,14 @@ func (j *Judge) AwaitRules(p Process, e tree.File, to *wire.Place) {
 func (j *Judge) Feeder(e tree.File) Feeder {
 	feeder, _ := j.feeders.Peek(e.Ino())
 	return feeder
+}
+
+// CopiesShared reports a new file whose author knows the same bytes from one that syncs. Whatever else that has read, they are no secret.
+func (j *Judge) CopiesShared(e tree.File) bool {
+	return slices.ContainsFunc(j.birthOf(e).author.FilesHolding(entry.VersionOf(e.Saved).Content), func(id uint64) bool {
+		original := j.core.Get(e.Folder.Key(id))
+		return original.GetAgreed() != nil && !IsPrivate(original.Unsent.GetParent()) && entry.SameContent(original.Saved.GetContent(), e.Saved.Content)
+	})
 }
 
 // AwaitedJob returns what a file's save waits for, or nil.

@@ -172,7 +172,7 @@ func (p *Saves) Take(e tree.File, newID func() []byte) (chain []order.Placed, tu
 			continue
 		}
 		if !s.isAsPublicAs(feeder, wereSteps) {
-			if !s.Step && feeder != intent.FedByReader && !entry.SameContent(op.Content, e.Saved.Content) { // Any editor may have opened one.
+			if !s.Step && !entry.SameContent(op.Content, e.Saved.Content) {
 				p.core.Quarantine(s.folder, s.Queued, privateReason)
 			}
 			continue

@@ -105,8 +105,10 @@ func (p *Saves) Keep(e tree.File, at *wire.Place, isCopiedDatabase bool) {
 		return // Its program did not finish it.
 	}
 	feeder, isEdited := p.cfg.Intent.Feeder(e), e.Draft != nil && !e.Draft.Truncated
-	if feeder != 0 && (isEdited || !e.Unsent.Synced) {
-		return // The next step may be taking a secret out of it.
+	if feeder != 0 && !e.Unsent.Synced || p.LivesOn(e) {
+		return // The next step may be taking a secret out of it, or stands for it.
+	} else if feeder != 0 && p.cfg.Intent.CopiesShared(e) {
+		feeder = 0
 	}
 	// What is renamed over it may be its next step, as from sed -i.
 	isWhole := !isEdited && (e.Unsent.Synced || e.Draft != nil || isCopiedDatabase) && !p.isWorking(e, at)
@@ -123,6 +125,14 @@ func (p *Saves) Keep(e tree.File, at *wire.Place, isCopiedDatabase bool) {
 	if s.scratch, s.isWhole, s.feeder = temporary, isWhole, feeder; feeder != 0 {
 		p.cfg.Index.Put(p.feederKey(s), []byte{byte(feeder)})
 	}
+}
+
+// LivesOn reports a fsynced save that may hold ignored text, and that its draft only adds to, by bytes or by transactions.
+// It needs no place of its own in quarantine, but the next save counts as fsynced in its stead.
+func (p *Saves) LivesOn(e tree.File) bool {
+	next := e.GetDraft()
+	return next != nil && e.Agreed == nil && e.Unsent.GetSynced() && p.cfg.Intent.Feeder(e) != 0 &&
+		!next.Truncated && (!next.InPlace || next.Recovery != entry.Recovery_UNRECOVERABLE)
 }
 
 func (p *Saves) feederKey(s *save) []byte { return p.cfg.Table.In(s.folder, 0, s.serial) }

@@ -264,6 +264,18 @@ func (p *Program) Holds(t Target) bool {
 	return r.Content == t.Content && (r.Source == ByReading || r.Revision != (ID{}))
 }
 
+// FilesHolding lists those in which p has last read or saved some content.
+func (p *Program) FilesHolding(content Sum) (files []uint64) {
+	if p != nil {
+		for file, r := range p.byFile {
+			if r.Content == content {
+				files = append(files, file)
+			}
+		}
+	}
+	return files
+}
+
 // Move records that p has given a file another path. Unless that was recorded as a save, it knows as much there as it did before.
 func (p *Program) Move(from, to Target, saved bool) {
 	p.table.Leave(from)
