@@ -6,6 +6,8 @@
 
 **Cause.** An outdated backup may be replaced unread, and any name that began with the original's counted as one.
 
-**Fix.** The rest of the name must be `~`, a word such as `bak`, or digits, as Blender's are.
+**Fix.** The rest of the name must be `~`, a word such as `bak`, or digits after an extension of letters, as Blender's are.
 
-**Test.** `issues/backup-names`.
+**Wrong turn.** For a while digits counted after any name, because a test had named its scene without an extension. A model tester then replaced a colleague's unread `take12` with `take1`.
+
+**Tests.** `issues/backup-names`, `TestAStaleMoveReplacesNoColleaguesFileWithAnotherNumber`.

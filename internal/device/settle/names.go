@@ -13,6 +13,7 @@ import (
 var (
 	temporary = regexp.MustCompile(`(?i)^[.~#]|(^|[^a-z])(tmp|temp[^a-z])|[.](temp|new|lock|part|partial|crdownload)$|[~@]$|^sed[a-z0-9]{6}$`)
 	former    = regexp.MustCompile(`(?i)(^|[^a-z])(bak|backup|old|orig|prev|previous)([^a-z]|$)|[.]bak`)
+	extension = regexp.MustCompile(`(?i).[.][a-z]+$`)
 )
 
 // IsTemporary guesses whether a new file is about to be renamed. A wrong guess
@@ -32,9 +33,10 @@ func IsBackup(from, to *wire.Place) bool {
 }
 
 // NamesBackupOf wants a sign of a backup after the original's name, since a wrong guess here lets a file be replaced unread.
+// A number is one only after an extension. Anywhere else it makes another file's name, as in take2.
 func NamesBackupOf(original, name string) bool {
 	sign, ok := strings.CutPrefix(name, original)
-	return ok && (sign == "~" || former.MatchString(sign) || sign != "" && strings.Trim(sign, "0123456789") == "")
+	return ok && (sign == "~" || former.MatchString(sign) || sign != "" && strings.Trim(sign, "0123456789") == "" && extension.MatchString(original))
 }
 
 // IsPlainMove reports one whose new name gives no sign of being made for the midst of a save.
