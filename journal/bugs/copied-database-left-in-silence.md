@@ -17,3 +17,6 @@
 **Cost.** A database in a copy that goes on for 10 s leaves 6 s after its end, not 1.
 
 **Tests.** `issues/copied-databases`, `TestAContainersFileIsFoundAmongTheClientsMounts`, `TestOnlyACopierThatGoesOnMayPauseBeforeTheJournal`.
+
+**Open.** `tar` exits with 0 if its input ends within a header, so a database whose journal came next leaves unmarked. Its calls and its end are those of an archive that ends with the database,
+and the spilled pages change nothing in the database's header. Only a check of every index against its table could tell, and not for a table that has none.

@@ -74,11 +74,7 @@ func TestALinkToAWaitingFileThatHasMovedStays(t *testing.T) {
 		require.NoError(t, a.tryLink("e/settings", "doc"))
 		release()
 		settle(a, b)
-		var fault error
-		if len(s.savesOfDoc()) > 0 {
-			fault = errors.New("it left")
-		}
-		known.Fails(t, "it left", fault)
+		require.Empty(t, s.savesOfDoc())
 	})
 }
 
