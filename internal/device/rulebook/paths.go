@@ -69,10 +69,11 @@ func (b *Book) NoteLink(source, e tree.File) {
 	b.addOrigins(b.tables.Late.In(e.Folder, lateOrigin, e.ID), append(b.originsOf(source, source.Place), path))
 }
 
-// bequeathOrigins runs as an entry gives up a place. Most programs save by replacing the file, so the next one there has them too.
+// bequeathOrigins runs as an entry gives up a place. Most programs save by replacing the file, so the next one there has the former paths of that name.
 func (b *Book) bequeathOrigins(e tree.File, place *wire.Place) {
 	if b.IsUndecided(e.Key) {
-		b.addOrigins(b.originsKey(e.Folder, place), b.originsOf(e, place))
+		isOfAnother := func(origin string) bool { return !strings.HasSuffix("/"+origin, "/"+string(place.Name)) }
+		b.addOrigins(b.originsKey(e.Folder, place), slices.DeleteFunc(b.originsOf(e, place), isOfAnother))
 	}
 }
 
