@@ -94,3 +94,28 @@ func TestAnInputStaysDeletedIfOnlyItsScriptsListOfOutputsIsUnfinished(t *testing
 		require.Error(t, err)
 	})
 }
+
+func TestAnInputStaysDeletedIfOnlyALockOrAPidFileIsUnfinished(t *testing.T) {
+	for name, text := range map[string]string{"worker.pid": "pid=7\n", "worker.lock": "", "LOCK": "", "running": "4711\n", "block": ""} {
+		for _, crashes := range []bool{false, true} {
+			inBubble(t, func(t *testing.T, s *servers) {
+				a := withGoodDoc(s)
+				worker := a.program()
+				kept := worker.open(name, overwrite)
+				if text != "" {
+					kept.write(text)
+				}
+				worker.read("doc")
+				worker.remove("doc")
+				if time.Sleep(time.Minute); crashes {
+					interruptions["a crash"](a)
+				} else {
+					kept.die()
+				}
+				time.Sleep(time.Minute)
+				_, err := s.join("b").tryRead("doc")
+				require.Equal(t, name == "block", err == nil, "%s; an output may still be in its program's buffer", name)
+			})
+		}
+	}
+}

@@ -59,6 +59,8 @@ const (
 	ClearsItsWay
 	// DeletesWhenDone deletes a file only once what it has made of that is whole.
 	DeletesWhenDone
+	// Archives has the files that it reads for its output, and may be told to delete them.
+	Archives
 	// Splits makes many files of its input, so its producer's end says nothing of the earlier ones.
 	Splits
 	// Soaks opens its file only once its producer has ended.
@@ -133,6 +135,7 @@ var table = map[Habit]string{
 	BringsTrees:     "tar gtar bsdtar unzip unrar unar 7z 7za 7zz cpio pax cp mv rsync scp git hg svn",
 	ClearsItsWay:    "install cp mv tar gtar bsdtar unzip cpio 7z 7za 7zz",
 	DeletesWhenDone: "mv gzip gunzip pigz unpigz bzip2 bunzip2 xz unxz lzma unlzma zstd unzstd lz4 brotli",
+	Archives:        "tar gtar bsdtar zip",
 	Splits:          "tar bsdtar cpio pax split csplit",
 	Soaks:           "sponge",
 

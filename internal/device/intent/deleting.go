@@ -2,10 +2,12 @@ package intent
 
 import (
 	"os"
+	"regexp"
 	"slices"
 
 	"vouch/internal/device/entry"
 	"vouch/internal/device/finished"
+	"vouch/internal/device/habits"
 	"vouch/internal/device/held"
 	"vouch/internal/device/tree"
 	"vouch/internal/wire"
@@ -70,7 +72,7 @@ func (j *Judge) noteConsumed(p Process, e tree.File, n Inode) {
 			isAwaited := anyOf(j.core.Awaited(), func(other *Handle) bool { return other == h })
 			return h.Use != nil && (isAwaited || j.isAtWorkOn(p, h))
 		}
-		if w := output.Draft(); output == n || w.Opener != p && !slices.Contains(w.writers, p) || !anyOf(output.Handles(), isOwn) || !j.mayLeave(output) {
+		if output == n || !j.makes(p, output) || !anyOf(output.Handles(), isOwn) || !j.mayLeave(output) {
 			continue
 		}
 		if program, t := j.Program(p), j.TargetOf(e); j.birthOf(e).author != program && program.KnowsFirstHand(t) && !program.HasOnlySaved(t) {
@@ -79,11 +81,31 @@ func (j *Judge) noteConsumed(p Process, e tree.File, n Inode) {
 	}
 }
 
+// makes counts an archiver that feeds a compressor. Any other program's pipe may only carry its progress.
+func (j *Judge) makes(p Process, output Inode) bool {
+	feeds := func(h *Handle) bool { return h.Use != nil && slices.Contains(h.Use.Producers(), finished.ID(p)) }
+	w := output.Draft()
+	return w.Opener == p || slices.Contains(w.writers, p) || anyOf(output.Handles(), feeds) && habits.Archives.Of(j.statusOf(p).Command.Name)
+}
+
+var (
+	lockName  = regexp.MustCompile(`(?i)(^|[._-])(pid|lock|lck)(file)?$`)
+	processID = regexp.MustCompile(`^\s*[0-9]+\s*$`)
+)
+
+// onlyShowsItRuns reports a lock or a pid file, into which no input goes.
+func (j *Judge) onlyShowsItRuns(n Inode) bool {
+	var start [16]byte
+	size, _ := j.localBytes(n).ReadAt(start[:], 0)
+	return lockName.Match(j.entryOf(n).GetPlace().GetName()) || size < len(start) && processID.Match(start[:size])
+}
+
 // isAtWorkOn leaves out an open file that its program only keeps beside its outputs, such as a list of them.
 func (j *Judge) isAtWorkOn(p Process, h *Handle) bool {
 	own, _ := j.lastOutputs.Peek(p)
 	openers, _ := j.lastOutputs.Peek(h.Opener)
-	return h.Use.opened >= max(own, openers) && h.Flags&os.O_APPEND == 0 && j.mayProveUnfinished(h.Inode) && h.Use.FollowsItsInput(j.describeSave(h))
+	return h.Use.opened >= max(own, openers) && h.Flags&os.O_APPEND == 0 && j.mayProveUnfinished(h.Inode) && h.Use.FollowsItsInput(j.describeSave(h)) &&
+		!j.onlyShowsItRuns(h.Inode)
 }
 
 // keepConsumed runs as soon as a handle has been judged, since the deletions may not have left yet.
