@@ -14,15 +14,17 @@ import (
 	"vouch/internal/device/finished"
 	"vouch/internal/device/held"
 	"vouch/internal/device/index"
+	"vouch/internal/device/seen"
 	"vouch/internal/device/tree"
 	"vouch/internal/disk"
 )
 
 // The first part of a row's key.
 const (
-	traceRows  = 2 // serial → held.Trace
-	intakeRows = 3 // process → held.Intake
-	holdRows   = 4 // inode → held.Hold
+	traceRows   = 2 // serial → held.Trace
+	intakeRows  = 3 // process → held.Intake
+	holdRows    = 4 // inode → held.Hold
+	productRows = 5 // path → product
 )
 
 // Host is what a Ledger needs of the core, as in package tree.
@@ -43,13 +45,14 @@ type Config struct {
 
 // Ledger is one device's.
 type Ledger struct {
-	cfg     Config
-	traces  []*held.Trace // Oldest first.
-	serial  uint64
-	intakes map[finished.ID]*held.Intake
-	pruneAt int
-	holds   map[uint64]*held.Hold
-	spare   spare
+	cfg      Config
+	traces   []*held.Trace // Oldest first.
+	serial   uint64
+	intakes  map[finished.ID]*held.Intake
+	pruneAt  int
+	holds    map[uint64]*held.Hold
+	spare    spare
+	products map[seen.Sum]bool // Those that a rebuild may meet.
 }
 
 // New returns a Ledger that is empty until Load.
@@ -65,6 +68,7 @@ func (l *Ledger) Load(indexIsInDoubt bool) {
 	if l.importFormat6(); indexIsInDoubt {
 		l.importSpare()
 	}
+	l.loadProducts(indexIsInDoubt)
 	for id, in := range rows[held.Intake](l, intakeRows) {
 		now := l.cfg.Look(finished.ID(id))
 		in.Time, in.CPU, l.intakes[finished.ID(id)] = now.Time, now.CPU, in // Nobody saw whether it idled.

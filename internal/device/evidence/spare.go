@@ -14,7 +14,7 @@ import (
 	"vouch/internal/device/patient"
 )
 
-// A stash outlasts the index, and the servers know nothing of held files. So the traces are kept in a file too, one to a line.
+// A stash outlasts the index, and the servers know nothing of held files. So the traces and products are kept in a file too, one to a line.
 const spareName = "traces"
 
 type spare struct{ isBehind, isBeingWritten bool }
@@ -50,8 +50,10 @@ func (l *Ledger) Close() {
 
 func (l *Ledger) lines() (lines []byte) {
 	l.spare.isBehind = false
-	for _, row := range l.cfg.Index.From(l.cfg.Table.Key(traceRows), l.cfg.Table.Key(traceRows)) {
-		lines = append(append(lines, row...), '\n')
+	for _, prefix := range [][]byte{l.cfg.Table.Key(traceRows), l.cfg.Table.Key(productRows)} {
+		for _, row := range l.cfg.Index.From(prefix, prefix) {
+			lines = append(append(lines, row...), '\n')
+		}
 	}
 	return lines
 }
@@ -78,7 +80,9 @@ func (l *Ledger) importSpare() {
 	defer file.Close()
 	lines, _ := io.ReadAll(io.NewSectionReader(file, 0, file.Size()))
 	for line := range bytes.Lines(lines) {
-		if t := new(held.Trace); json.Unmarshal(line, t) == nil && !t.IsUnjudged {
+		if p := new(product); json.Unmarshal(line, p) == nil && p.Product != 0 {
+			l.put(productRows, p.Path, p)
+		} else if t := new(held.Trace); json.Unmarshal(line, t) == nil && !t.IsUnjudged {
 			t.Readers = slices.DeleteFunc(t.Readers, func(p held.Program) bool { return len(p.Line) == 0 })
 			l.Add(t)
 		}

@@ -54,6 +54,7 @@ func (v forRebuild) AdoptIgnored(f *tree.Folder, place *wire.Place, kind wire.Ki
 	}
 	c.invalidate(e, place)
 	c.stamp(e)
+	saved.MadeFromHeld = c.intent.WasUnheld(saved.Content)
 	c.noteSave(e, saved, c.newOpID(), nil, nil)
 	return e.view()
 }

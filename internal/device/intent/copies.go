@@ -124,6 +124,9 @@ func (j *Judge) noteSources(n Inode, w *Draft) {
 	for _, e := range j.entriesOf(n) {
 		if w.isUnheld {
 			j.core.Annotate(e.Key, func(saved *entry.Stored) { saved.MadeFromHeld = true })
+			if made := e.Saved.GetContent(); made.GetSize() > 0 {
+				j.ledger.NoteProduct(j.pathOf(e.Folder, e.Place), entry.SumOf(made))
+			}
 		}
 		for _, t := range j.ledger.Traces() {
 			if t.File == e.ID && !t.IsSucceeded {

@@ -248,6 +248,11 @@ func (j *Judge) MayFreeUnheld(e tree.File, to *wire.Place) bool {
 // IsUnheld reports such a file.
 func (j *Judge) IsUnheld(e tree.File) bool { return e.Draft == nil && e.Saved.GetMadeFromHeld() }
 
+// WasUnheld is IsUnheld for content whose entry was lost with the index.
+func (j *Judge) WasUnheld(content *wire.Content) bool {
+	return content.GetSize() > 0 && j.ledger.IsProduct(entry.SumOf(content))
+}
+
 // replacedAt returns the entry that has a place, or has just left it.
 func (j *Judge) replacedAt(f *tree.Folder, place *wire.Place) tree.File {
 	return cmp.Or(j.core.At(f, place), j.core.Leaver(f, place))
