@@ -27,12 +27,16 @@ func TestATimeLimitCountsOnlyAgainstACommandThatHasAnEnd(t *testing.T) {
 		a.Write(fmt.Sprint("f", i), goodText)
 	}
 	bed.Sync()
-	script := "set +e; "
-	for i, job := range jobs {
-		script += fmt.Sprintf("f=f%d bash -c '%s' & ", i, strings.ReplaceAll(job.script, "'", `'\''`)+"; true")
+	for _, isHealthy := range []bool{true, false} { // What follows a held file may be marked as its marker.
+		script := "set +e; "
+		for i, job := range jobs {
+			if isHealthy == (job.output != "") {
+				script += fmt.Sprintf("f=f%d bash -c '%s; true' & ", i, strings.ReplaceAll(job.script, "'", `'\''`))
+			}
+		}
+		sh(t, a, script+"wait")
+		bed.Sync()
 	}
-	sh(t, a, script+"wait")
-	bed.Sync()
 	for i, job := range jobs {
 		if file := fmt.Sprint("f", i); job.output == "" {
 			assert.True(t, b.Read(file) == goodText || markOn(b, file) != "", job.script)
