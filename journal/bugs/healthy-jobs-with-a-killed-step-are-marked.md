@@ -13,3 +13,6 @@
 **Still marked or held.** A command that is not in the table, a time limit in a pipeline, and a `tail -f` that never wrote, whose options are not seen. `TestARecordingThatItsTimeLimitEndsIsSent` is marked for those.
 
 **Test.** `TestATimeLimitCountsOnlyAgainstACommandThatHasAnEnd`, with three sick twins.
+
+**Open.** A model tester found the same mark on `{ echo v; git describe 2>/dev/null || echo none; } >f`. Its calls and its exit codes are those of `pg_dump 2>/dev/null; echo end`, which leaves a part out,
+so excusing a step that wrote nothing, or whose errors are silenced, would let that through. `issues/needless-holds` is marked for it.

@@ -41,6 +41,7 @@ func (j *Judge) Load(indexIsInDoubt, forgotWork bool) {
 	seenfile.RemoveViews(j.cfg.Homes)
 	j.ledger.Load(indexIsInDoubt)
 	j.consumed.Load()
+	j.recallSources()
 }
 
 // NoteEarlierRun hears that programs could reach these files before, since the machine started.

@@ -32,8 +32,22 @@ type privacy struct {
 func newPrivacy() privacy {
 	byEntry := func() *simplelru.LRU[tree.Key, *seen.Program] { return newLRU[tree.Key, *seen.Program](maxRecent) }
 	return privacy{
-		sources: sharing.NewSources[*seen.Program, tree.Key](), leftBy: byEntry(), linkedBy: byEntry(), privatelySavedBy: byEntry(),
+		leftBy: byEntry(), linkedBy: byEntry(), privatelySavedBy: byEntry(),
 		unread: map[tree.Key]uint64{}, lookedUpBy: newLRU[Process, tree.Key](maxRecent),
+	}
+}
+
+// recallSources finds, in what running programs are known to have read, the ignored files that they opened in an earlier run.
+func (j *Judge) recallSources() {
+	j.sources = sharing.NewSources[*seen.Program, tree.Key](j.seen.Programs)
+	for program := range j.seen.Programs {
+		for _, id := range program.PrivateReadings() {
+			for _, f := range j.core.Folders() {
+				if place := j.core.Peek(f.Key(id)).GetPlace(); place != nil {
+					j.sources.Note(program, f.Key(place.Directory), string(place.Name))
+				}
+			}
+		}
 	}
 }
 

@@ -1,16 +1,21 @@
 package sharing
 
 import (
+	"hash/maphash"
+	"iter"
+	"maps"
 	"path"
 	"strings"
-
-	"github.com/hashicorp/golang-lru/v2/simplelru"
 
 	"vouch/internal/device/ignore"
 )
 
-// maxSources is how many directories and names are remembered, for all programs together.
-const maxSources = 4096
+const (
+	// maxFacts is how many directories and names are remembered for one program or job. Past that, it may have opened any.
+	maxFacts = 1 << 20
+	// leastTerm is how many more are noted, at least, before one that has ended is forgotten.
+	leastTerm = 4096
+)
 
 // Member is a program. Those of one pipeline or script have the same job, which is zero if it is not known.
 type Member interface {
@@ -19,10 +24,24 @@ type Member interface {
 	IsShell() bool
 }
 
-// Sources are the ignored files that programs have lately opened. What a program
+// Sources are the ignored files that programs have opened. What a program
 // writes beside one under a working name may well hold the same text.
 type Sources[Program Member, Directory comparable] struct {
-	opened *simplelru.LRU[source[Program, Directory], struct{}]
+	running iter.Seq[Program]
+	seed    maphash.Seed
+	byOwner map[owner[Program]]*facts
+	left    int // Of this term.
+}
+
+// owner is a program or a job. What one opens never displaces what another has.
+type owner[Program comparable] struct {
+	program Program
+	job     uint64
+}
+
+type facts struct {
+	sums     map[uint64]struct{} // Of sources.
+	isRecent bool                // It has opened one, or been seen to run, in this term.
 }
 
 // source has a program or a job, and a directory, a name, both or neither.
@@ -34,25 +53,64 @@ type source[Program, Directory comparable] struct {
 	byCommand bool // It stands for those of a job that are no shells.
 }
 
-// NewSources returns an empty set.
-func NewSources[Program Member, Directory comparable]() *Sources[Program, Directory] {
-	opened, _ := simplelru.NewLRU[source[Program, Directory], struct{}](maxSources, nil) // It only fails for a bad size.
-	return &Sources[Program, Directory]{opened}
+// NewSources returns an empty set. running yields the programs that are not known to have ended.
+func NewSources[Program Member, Directory comparable](running iter.Seq[Program]) *Sources[Program, Directory] {
+	return &Sources[Program, Directory]{running: running, seed: maphash.MakeSeed(), byOwner: map[owner[Program]]*facts{}, left: leastTerm}
+}
+
+func (s *Sources[Program, Directory]) add(from source[Program, Directory]) {
+	by := owner[Program]{from.program, from.job}
+	if s.byOwner[by] == nil {
+		s.byOwner[by] = &facts{sums: map[uint64]struct{}{}}
+	}
+	f := s.byOwner[by]
+	if f.isRecent = true; len(f.sums) < maxFacts {
+		f.sums[maphash.Comparable(s.seed, from)] = struct{}{}
+	}
+	if s.left--; s.left == 0 {
+		s.endTerm()
+	}
+}
+
+func (s *Sources[Program, Directory]) has(from source[Program, Directory]) bool {
+	f := s.byOwner[owner[Program]{from.program, from.job}]
+	if f == nil {
+		return false
+	}
+	_, has := f.sums[maphash.Comparable(s.seed, from)]
+	return has || len(f.sums) == maxFacts
+}
+
+// endTerm forgets those that ended before it began. Their last saves have been judged since.
+func (s *Sources[Program, Directory]) endTerm() {
+	maps.DeleteFunc(s.byOwner, func(_ owner[Program], f *facts) bool { return !f.isRecent })
+	for _, f := range s.byOwner {
+		f.isRecent = false
+	}
+	s.left = leastTerm
+	for p := range s.running {
+		s.left++
+		for _, by := range []owner[Program]{{program: p}, {job: p.Job()}} {
+			if f := s.byOwner[by]; f != nil {
+				f.isRecent = true
+			}
+		}
+	}
 }
 
 // Note records that a program has opened an ignored file. Locks and swap files, which every folder ignores, do not count.
 func (s *Sources[Program, Directory]) Note(p Program, in Directory, name string) {
 	if defaults := (*ignore.Rules)(nil); !defaults.Match(name, false) {
-		s.opened.Add(source[Program, Directory]{program: p}, struct{}{})
-		s.opened.Add(source[Program, Directory]{program: p, directory: in}, struct{}{})
-		s.opened.Add(source[Program, Directory]{program: p, name: name}, struct{}{})
-		s.opened.Add(source[Program, Directory]{program: p, directory: in, name: name}, struct{}{})
+		s.add(source[Program, Directory]{program: p})
+		s.add(source[Program, Directory]{program: p, directory: in})
+		s.add(source[Program, Directory]{program: p, name: name})
+		s.add(source[Program, Directory]{program: p, directory: in, name: name})
 		if job := p.Job(); job != 0 {
-			s.opened.Add(source[Program, Directory]{job: job, directory: in, name: name}, struct{}{})
-			s.opened.Add(source[Program, Directory]{job: job, directory: in}, struct{}{})
-			s.opened.Add(source[Program, Directory]{job: job, name: name}, struct{}{})
+			s.add(source[Program, Directory]{job: job, directory: in, name: name})
+			s.add(source[Program, Directory]{job: job, directory: in})
+			s.add(source[Program, Directory]{job: job, name: name})
 			if !p.IsShell() {
-				s.opened.Add(source[Program, Directory]{job: job, byCommand: true}, struct{}{})
+				s.add(source[Program, Directory]{job: job, byCommand: true})
 			}
 		}
 	}
@@ -62,20 +120,20 @@ func (s *Sources[Program, Directory]) Note(p Program, in Directory, name string)
 // programs that stay open one somewhere, such as a cache, so another directory counts only for one that has ended.
 func (s *Sources[Program, Directory]) MayFeed(p Program, in Directory, hasEnded bool) bool {
 	type from = source[Program, Directory]
-	return s.opened.Contains(from{program: p, directory: in}) || s.opened.Contains(from{job: p.Job(), directory: in}) ||
-		hasEnded && s.opened.Contains(from{program: p})
+	return s.has(from{program: p, directory: in}) || s.has(from{job: p.Job(), directory: in}) ||
+		hasEnded && s.has(from{program: p})
 }
 
 // OnlyInherits reports a program that knows an ignored file only through its shell, which has read settings such as .env.
 func (s *Sources[Program, Directory]) OnlyInherits(p Program) bool {
 	type from = source[Program, Directory]
-	return !s.opened.Contains(from{program: p}) && !s.opened.Contains(from{job: p.Job(), byCommand: true})
+	return !s.has(from{program: p}) && !s.has(from{job: p.Job(), byCommand: true})
 }
 
 // HasOpened reports whether a program, or its job, has opened an ignored file of this name.
 func (s *Sources[Program, Directory]) HasOpened(p Program, name string) bool {
 	type from = source[Program, Directory]
-	return name != "" && (s.opened.Contains(from{program: p, name: name}) || s.opened.Contains(from{job: p.Job(), name: name}))
+	return name != "" && (s.has(from{program: p, name: name}) || s.has(from{job: p.Job(), name: name}))
 }
 
 // Written is a new file.
@@ -89,7 +147,7 @@ type Written struct {
 // more plainly its name says that it is a working copy, the farther from it the ignored file may have been opened.
 func (s *Sources[Program, Directory]) Explain(p Program, in Directory, w Written) bool {
 	type from = source[Program, Directory]
-	opened, job := s.opened.Contains, p.Job()
+	opened, job := s.has, p.Job()
 	if opened(from{program: p}) || opened(from{job: job, directory: in}) {
 		parts := numbered.FindStringSubmatch(w.Name)
 		if scratch.MatchString(w.Name) ||

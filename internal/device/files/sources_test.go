@@ -1,0 +1,44 @@
+package files_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestAProgramsWorkingCopyOfAnIgnoredFileStaysWhateverComesAfterItsReading(t *testing.T) {
+	for name, between := range map[string]func(*member){
+		"a stop": func(m *member) { m.stop(); m.comeBack() },
+		"a kill": func(m *member) { m.kill(); m.comeBack() },
+		"a search": func(m *member) {
+			search := m.program()
+			for i := range 3000 {
+				search.write(fmt.Sprint("private/", i), "x")
+				search.read(fmt.Sprint("private/", i))
+			}
+		},
+		"many programs": func(m *member) {
+			for range 4000 {
+				m.program().read("private/pay")
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			inBubble(t, func(t *testing.T, s *servers) {
+				a, b := withSecrets(s)
+				a.write("doc", "work")
+				editor, other := a.program(), a.program()
+				text := editor.read("a.key")
+				other.read("doc")
+				time.Sleep(time.Minute)
+				between(a)
+				a.as(editor.process).write("out.new", text)
+				a.as(other.process).write("other.new", "work")
+				requireNoLeak(a, b)
+				require.Equal(t, "work", b.read("other.new"))
+			})
+		})
+	}
+}
