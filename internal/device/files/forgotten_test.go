@@ -136,7 +136,7 @@ func TestTakingTurnsOutlastsARestart(t *testing.T) {
 		for _, m := range members {
 			editors = append(editors, m.as(newEditor()))
 		}
-		members[0].write("scene", "first")
+		members[0].write("scene.blend", "first")
 		settle(members...)
 		for turn := range 4 {
 			m, editor := members[turn%2], editors[turn%2]
@@ -144,9 +144,9 @@ func TestTakingTurnsOutlastsARestart(t *testing.T) {
 				m.startAgain()
 				editor.Core = m.Core
 			}
-			editor.read("scene")
-			editor.write("scene@", fmt.Sprint("turn ", turn))
-			editor.play("mv scene scene1;mv scene@ scene;s")
+			editor.read("scene.blend")
+			editor.write("scene.blend@", fmt.Sprint("turn ", turn))
+			editor.play("mv scene.blend scene.blend1;mv scene.blend@ scene.blend;s")
 			settle(members[0], members[1], members[0])
 		}
 		return len(requireSame(members...)) != 2 || slices.ContainsFunc(s.revisions(), func(r *wire.Revision) bool { return r.Doubt.GetUnread() })
