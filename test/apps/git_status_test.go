@@ -1,9 +1,12 @@
 package apps
 
 import (
+	"errors"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"vouch/internal/testbed/known"
 )
 
 func TestGitStatusLeavesAColleaguesIndexAlone(t *testing.T) {
@@ -36,4 +39,23 @@ func TestGitStatusRefreshesAColleaguesIndexForScripts(t *testing.T) {
 	for name := range settle(t, bed) {
 		require.NotContains(t, name, "conflict")
 	}
+}
+
+func TestGitStatusByTheLastAuthorBeatsNoColleaguesCommit(t *testing.T) {
+	need(t, "git")
+	bed, a, b := pair(t)
+	sh(t, a, "git init -q . && echo one >a && git add a && git commit -qm one")
+	bed.Sync()
+	offline(b)
+	sh(t, b, "echo two >b && git add b && git commit -qm two")
+	sh(t, a, "touch -d yesterday a; git status")
+	a.Wait()
+	online(b)
+	bed.Sync()
+	var fault error
+	if sh(t, b, "git ls-files") != "a\nb" {
+		require.Len(t, conflictCopies(t, b), 1)
+		fault = errors.New("the index lacks the commit")
+	}
+	known.Fails(t, "lacks the commit", fault)
 }

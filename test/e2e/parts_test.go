@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"vouch/internal/testbed"
+	"vouch/internal/testbed/known"
 )
 
 var clipMiB = flag.Int("clip-mib", 13, "the size of the file in the tests that count a device's bytes")
@@ -80,6 +81,31 @@ func TestAnInsertionCostsEachLinkLittleMoreThanItsOwnBytes(t *testing.T) {
 	} {
 		require.Less(t, carried(t, bed, what, func() { edit(noise(byte(len(what)), 2048)) }), len(clip)/100, what)
 		require.True(t, bytes.Equal(clip, []byte(b.Read("clip"))), what)
+	}
+}
+
+func TestAnInsertionIntoACopyOrBeforeARestartCostsLittleToo(t *testing.T) {
+	t.Parallel()
+	bed := testbed.Start(t, 2)
+	a, clip := bed.Device(1), noise(0, 8<<20)
+	a.Write("clip", string(clip))
+	for what, edit := range map[string]func(){
+		"into a copy": func() { a.Write("copy", "title"+a.Read("clip")) },
+		"before a restart": func() {
+			a.Run("pause").OK()
+			a.Write("clip", "another title"+string(clip))
+			bed.Shutdown(a.Name)
+			bed.Restart(a.Name)
+			soon(t, "it runs", func() bool { return a.Run("resume").Code == 0 })
+		},
+	} {
+		bed.Shutdown(a.Name) // Its counts then begin at zero, as after the restart.
+		bed.Restart(a.Name)
+		var fault error
+		if most := carried(t, bed, what, edit); most > len(clip)/2 {
+			fault = fmt.Errorf("%s, it travelled whole", what)
+		}
+		known.Fails(t, "travelled whole", fault)
 	}
 }
 

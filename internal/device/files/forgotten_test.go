@@ -197,7 +197,6 @@ func TestAnEditThatIsSetAsideAfterARestartCanBeCompleted(t *testing.T) {
 		items := b.items()
 		require.Len(t, items, 1)
 		item, err := b.Store().Complete(t.Context(), items[0].ID)
-		t.Log(err)
 		return err != nil || item.IsFragment()
 	})
 }

@@ -74,3 +74,15 @@ func TestAFileWhoseLateHoldIsDiscardedOfflineCanBeRead(t *testing.T) {
 		return text != "first"
 	})
 }
+
+func TestAClosedSaveThatAwaitsItsProgramOutlastsACrash(t *testing.T) {
+	eachWay(t, "it was held", func(t *testing.T, s *servers, crashes bool) bool {
+		a, _ := shrink(t, s)
+		if crashes {
+			a.crash()
+		}
+		time.Sleep(time.Minute)
+		require.Equal(t, "short", a.read("doc"))
+		return !slices.Contains(s.story(), "doc=short")
+	})
+}
