@@ -55,7 +55,7 @@ Sending the block during the rest was not built. It would save one sync, upload 
 
 | Save | Now | Why no less |
 |---|---|---|
-| Its format proves it whole, and all of it came by `write` | Waits 15 ms, or for a rest | The closing mark [was not proof enough](bugs/half-a-film-passed-for-a-picture.md), so the file is read. A program that is failing keeps a glance. A patched, mapped or preallocated file has its end from the start |
+| Its format proves it whole, and all of it came by `write` | Waited 15 ms, or for a rest, until that was taken back | The closing mark [was not proof enough](bugs/half-a-film-passed-for-a-picture.md), so the file is read. A program that is failing keeps a glance. A patched, mapped or preallocated file has its end from the start |
 | New and empty, and its program has come to rest | Leaves after 5 ms | An empty file that has left is no longer new, so rules that follow do not keep it. Shells, copiers and programs that have ended keep their 400 ms for that reason |
 | New and empty, from Blender | The same, without the rest | Any other program that computes may be Python on its way out after an exception |
 

@@ -9,7 +9,7 @@ A check that is back and fails is [marked](../docs/testing.md#writing-a-test), a
 |---|---|
 | `TestNoHalfFileReplacesAGoodOneInSilence` took "good or marked" in every row, and left four rows out for hidden programs | Four rows must be held wherever the client can see enough. Any other that leaves is a marked fault, and so are the four, which run again |
 | "The database left without its journal" and "the marker showed first" passed once they bore a mark | Both are marked faults again, since a script sees no mark. The mark is still required |
-| A failed program's picture was expected to leave after 15 ms | [It waits for its program](bugs/half-a-film-passed-for-a-picture.md) if it replaces a file |
+| A failed program's picture was expected to leave after 15 ms | [It waits for its program](bugs/half-a-film-passed-for-a-picture.md), new or not |
 | `TestRandomChangesConverge` let one blind write excuse its author's marks on any file | Only on a file that holds what was written blindly |
 | The hung block server's test could measure no connection | It must measure one |
 | Gateways' tests moved to a simulated clock, where work takes no time | `.ci/test` also runs the three that bound their queues on the real clock and TCP, with the machine to themselves as before. Under load a fourth, which allows no refusal, failed twice of three times |

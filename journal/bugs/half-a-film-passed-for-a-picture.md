@@ -8,4 +8,6 @@
 - **Left:** A renderer that is interrupted can save every row, some of them black, and then take over 15 ms to fail. Until then it is the same as one that begins its next frame. `451acebb` held that picture; a new one now leaves, and is marked. One that replaces another [waits again](seen-failures-were-excused.md).
 - **Also left:** In 27 more cases, a program closed a new empty file, rested for 1 to 150 ms and then failed. If it was killed or failed while filling the file, or deleted it, `451acebb` sent nothing within its 400 ms.
   Now the empty revision has left after a rest of 30 ms, with no mark, as a placeholder must. None of the later bytes leave, and nothing is replaced. A failure to fill it [now marks it](seen-failures-were-excused.md).
-- **Tests:** `TestOnlyALonePictureIsComplete`, `TestAPNGThatLacksARowIsNotComplete`, `TestWhichSavesLeaveWithin30Milliseconds`, `TestAPictureThatLeftAtAGlanceIsMarkedIfItsProgramFailsJustAfter`.
+- **Tests:** `TestWhichSavesLeaveWithin30Milliseconds`.
+- **The glance is gone.** A new frame that its renderer had ended in black still reached everyone, marked, if the failure took over 15 ms. So every picture now waits for its program like any other save, and `format.Prove` went with it.
+  That costs a frame up to 250 ms of its renderer's processor time, where that goes straight on computing. One that rests, ends or opens its next file waits no longer than before. `TestANewPictureIsHeldOrMarkedIfItsRendererFails`

@@ -22,10 +22,11 @@ func TestWhichSavesLeaveWithin30Milliseconds(t *testing.T) {
 		computes, leaves bool
 		act              func(*member)
 	}{
-		"a picture":         {"render", true, true, saves("new", oldPicture)},
-		"a shorter picture": {"paint", false, false, saves("doc", oldPicture)},
-		"a film of them":    {"render", true, false, saves("new", oldPicture+oldPicture)},
-		"a cut picture":     {"render", true, false, saves("new", cutPicture)},
+		"a picture":               {"render", true, false, saves("new", oldPicture)},
+		"one whose program rests": {"paint", false, true, saves("new", oldPicture)},
+		"a shorter picture":       {"paint", false, false, saves("doc", oldPicture)},
+		"a film of them":          {"render", true, false, saves("new", oldPicture+oldPicture)},
+		"a cut picture":           {"render", true, false, saves("new", cutPicture)},
 		"a picture that is patched": {"render", true, false, func(m *member) {
 			m.open("picture", os.O_WRONLY).write(strings.Replace(oldPicture, "old", "new", 1)).close()
 		}},
@@ -58,20 +59,20 @@ func TestWhichSavesLeaveWithin30Milliseconds(t *testing.T) {
 }
 
 // A renderer that is interrupted may save what it has, with the rest black.
-func TestAPictureThatLeftAtAGlanceIsMarkedIfItsProgramFailsJustAfter(t *testing.T) {
-	for failsAfter, marked := range map[time.Duration]int{100 * time.Millisecond: 1, time.Second: 1, 2 * time.Minute: 0} {
+func TestANewPictureIsHeldOrMarkedIfItsRendererFails(t *testing.T) {
+	for worksFor, want := range map[time.Duration]struct{ held, marked int }{100 * time.Millisecond: {held: 1}, time.Second: {marked: 1}, 2 * time.Minute: {}} {
 		inBubble(t, func(t *testing.T, s *servers) {
 			a := s.join("a")
 			writer := a.program()
 			fates.Store(writer.process, finished.Status{Busy: true})
 			writer.open("frame", overwrite).write(oldPicture).close()
-			fates.Store(writer.process, finished.Status{Busy: true, CPU: 10 * time.Millisecond})
-			time.Sleep(failsAfter)
-			require.Len(t, s.story(), 1)
+			fates.Store(writer.process, finished.Status{Busy: true, CPU: worksFor})
+			time.Sleep(worksFor)
+			require.Len(t, s.story(), 1-want.held, worksFor)
 			fates.Store(writer.process, finished.ExitedWith(1))
 			time.Sleep(time.Second)
 			a.wait()
-			require.Equal(t, marked, a.Status().Doubted, failsAfter)
+			require.Equal(t, []int{want.held, want.marked}, []int{a.Status().Held, a.Status().Doubted}, worksFor)
 		})
 	}
 }

@@ -17,7 +17,6 @@ type history struct {
 	writes   int
 	writers  int
 	hadSteps bool // Some other program than the opener has written.
-	resized  bool // It has had a change that was no write.
 	mapped   bool
 	released bool
 

@@ -57,7 +57,6 @@ type Save struct {
 	Journaled        bool // It is part of a database, whose journal says whether it is whole.
 	Backdated        bool // Its time has been set to the first second of 1970.
 	Dated            bool // Its time has been set to before it was written.
-	ProvesWhole      bool // It was written from its start, and its format has an end that a writer cannot give it early.
 	HasControlFile   bool // See ControlSuffix.
 	Name             string
 	Waited           time.Duration // Since the release. timings.Fate asks for a decision now.
@@ -212,9 +211,6 @@ func (h *history) mayYetTell(p *program, save Save) bool {
 	}
 	// One that closed the file because it was interrupted or failed runs straight to its end. An editor comes to rest.
 	used := p.status.CPU - p.atClose.CPU
-	if save.ProvesWhole && save.SizeBefore == 0 && !h.mapped && !h.resized && h.taken >= uint64(save.Size) && !p.failed {
-		return (p.rested < timings.Rest || h.errorsHidden) && (save.Waited < timings.Glance || p.status.Busy && used == 0)
-	}
 	mayBeEnding := p.rested < timings.Rest && used < timings.WindDown
 	return suspect && save.Waited < timings.Grace || save.Waited < p.command.lingers() || mayBeEnding
 }

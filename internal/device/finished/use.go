@@ -180,7 +180,7 @@ const textEndings = "\n}]>"
 
 // Wrote notes a change to the file's bytes, other than emptying it.
 func (u *Use) Wrote(id ID, data []byte) {
-	u.taken, u.resized = u.taken+uint64(len(data)), u.resized || data == nil
+	u.taken += uint64(len(data))
 	u.midLine = len(data) > 0 && !strings.ContainsRune(textEndings, rune(data[len(data)-1]))
 	if first := u.wrote(id); first {
 		u.watchWriter(id)

@@ -31,8 +31,6 @@ type Finding struct {
 	// ProvesWhole is for a Closed file whose writer could not have ended it early.
 	// One that is interrupted does give an archive, a recording or a document of many pages a proper end.
 	ProvesWhole bool
-	// IsComplete adds that it is no film of such pictures, and lacks no row. Only Prove sets it.
-	IsComplete bool
 	// IsPutOff is for an Unknown end that CheckThoroughly would find.
 	IsPutOff bool
 }
@@ -97,7 +95,7 @@ func (f *file) check() (Finding, error) {
 			if f.err != nil {
 				end = Unknown
 			}
-			return Finding{known.name, end, known.isFixed && end == Closed, false, end == Unknown && f.err == nil && f.stopped()}, f.err
+			return Finding{known.name, end, known.isFixed && end == Closed, end == Unknown && f.err == nil && f.stopped()}, f.err
 		}
 	}
 	return Finding{}, f.err

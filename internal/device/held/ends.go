@@ -65,16 +65,11 @@ type Survey struct {
 }
 
 // NewSurvey reads nothing yet.
-func NewSurvey(r io.ReaderAt, size int64) *Survey { return surveyBy(format.Check, r, size) }
-
-// NewProof is a dearer survey, which can find a file complete.
-func NewProof(r io.ReaderAt, size int64) *Survey { return surveyBy(format.Prove, r, size) }
-
-func surveyBy(check func(io.ReaderAt, int64) (format.Finding, error), r io.ReaderAt, size int64) *Survey {
+func NewSurvey(r io.ReaderAt, size int64) *Survey {
 	s := &Survey{}
 	s.Shape = sync.OnceValue(func() Shape {
 		defer s.isDone.Store(true)
-		return shapeBy(check, r, size)
+		return ShapeOf(r, size)
 	})
 	return s
 }

@@ -179,7 +179,7 @@ func (j *Judge) SurveyMeanwhile(h *Handle) *held.Survey {
 	if w.Survey != nil || anyOf(n.Handles(), func(other *Handle) bool { return other != h && other.Use != nil }) {
 		return nil
 	}
-	w.Survey = held.NewProof(j.core.BytesToCheck(n), n.Bytes().Size())
+	w.Survey = held.NewSurvey(j.core.BytesToCheck(n), n.Bytes().Size())
 	return w.Survey
 }
 
@@ -195,7 +195,6 @@ func (j *Judge) describeSave(h *Handle) finished.Save {
 		Size: h.Inode.Bytes().Size(), SizeBefore: j.savedSize(h.Inode), Synced: w.endsWithFsync(u),
 		Emptied: h.Flags&os.O_TRUNC != 0 || w.Truncated, Journaled: w.Recovery == entry.Recovery_JOURNALED,
 		Backdated: w.Attributes.GetMtimeNs()/int64(time.Second) == 0, Dated: w.Attributes.GetMtimeNs() < w.Ctime-int64(timings.Fate),
-		ProvesWhole: w.Survey.Found().IsComplete && !w.InPlace,
 	}
 	if e := j.entryOf(h.Inode); e.Entry != nil {
 		save.Name, save.Journaled = string(e.Place.Name), save.Journaled || e.JournalOf != 0

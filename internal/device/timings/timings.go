@@ -11,8 +11,6 @@ const (
 	Grace = 250 * time.Millisecond
 	// WindDown is the processor time in which one that is being stopped gets from its close to its end.
 	WindDown = 250 * time.Millisecond
-	// Glance takes the place of both for a file whose format proves it whole.
-	Glance = 15 * time.Millisecond
 	// Rest is how long its main thread must be seen asleep. One that is being stopped also sleeps, but only for another thread or a reply.
 	Rest = 2 * time.Millisecond
 	// Fate ends every such wait.
