@@ -1,10 +1,13 @@
 package swarm
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/assert"
+
+	"vouch/internal/testbed/known"
 )
 
 // Times are the model's, so no machine changes them. The limits are for the test's small office, where one copy of 128 MiB takes 1.1 s.
@@ -43,6 +46,17 @@ func TestAFileEntersAnOfficeOnceAndSpreadsInTime(t *testing.T) {
 		assert.LessOrEqual(t, r.last, c.within, c.name)
 		assert.LessOrEqual(t, r.copies, c.copies, c.name)
 	}
+}
+
+func TestPoorSourcesMakeNoSoundMemberLateBehindAThinLink(t *testing.T) {
+	usual := scenario{shrunk: 32}.of(1, 32, 128).run().last
+	last := scenario{shrunk: 32, liars: 0.05, leavers: 0.1, slow: 0.2}.of(1, 32, 128).run().last
+	assert.Less(t, usual, 10*time.Second)
+	var fault error
+	if last > 10*time.Second {
+		fault = fmt.Errorf("they took %v, and not %v", last, usual)
+	}
+	known.Fails(t, "they took", fault)
 }
 
 // BenchmarkAGibibyteTo500Members gives the figures of docs/sizing.md.

@@ -6,9 +6,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -55,6 +58,30 @@ func TestEveryOpenIssueIsInTheManual(t *testing.T) {
 	for issue, isOpen := range open {
 		require.Equal(t, isOpen, strings.Contains(string(manual), "`issues/"+issue+"`"), issue)
 	}
+	var listed []string
+	for _, match := range regexp.MustCompile("`(Test\\w+)`").FindAllSubmatch(manual, -1) {
+		listed = append(listed, string(match[1]))
+	}
+	slices.Sort(listed)
+	require.ElementsMatch(t, markedTests(t), slices.Compact(listed), "the marked tests, and those that docs/known-issues.md names")
+}
+
+// markedTests goes by the source: a test is marked if it calls package known, itself or through the core's eachWay.
+func markedTests(t *testing.T) (names []string) {
+	test, mark := regexp.MustCompile(`(?ms)^func (Test\w+)\(t .*?^}`), regexp.MustCompile(`\b(known\.Fails|known\.Races|eachWay)\(`)
+	require.NoError(t, filepath.WalkDir("../..", func(path string, _ fs.DirEntry, err error) error {
+		if err != nil || !strings.HasSuffix(path, "_test.go") {
+			return err
+		}
+		source, err := os.ReadFile(path)
+		for _, match := range test.FindAllSubmatch(source, -1) {
+			if mark.Match(match[0]) && filepath.Base(path) != "issues_test.go" {
+				names = append(names, string(match[1]))
+			}
+		}
+		return err
+	}))
+	return names
 }
 
 // script is a row of testdata/scripts.tsv.
