@@ -18,7 +18,7 @@ Nothing differs, even afterwards, and programs on the same device see the gap in
 | Send `doc.old` as a copy, and keep `doc` | Others would go on using a file that was retired, after its marker |
 | Mark the new `doc` | Its bytes are in no doubt, and the gap has ended by then, so there is nothing to undo |
 
-So this is a stated limit. `TestASlowMoveAwaySaveShowsNoGap` shows it, and that both devices end with the new save.
+So this is a stated limit. The wait is 50 s while the program works and no other change waits for its move. `TestASlowMoveAwaySaveShowsNoGap` shows it, and that both devices end with the new save.
 
 ## A working directory whose path fails for a moment
 

@@ -95,3 +95,4 @@ Gateways also stop spacing out large blocks for sites in folders of 32 or more. 
 - Members that return together want eight blocks of a file at a time, and not 64, so 1 GiB takes 19.6 s.
 - Splices, parts and blocks of up to 256 KiB cross the link once for each member.
 - On a lossy path, one block at a time may upload more slowly than four connections did. That was not measured.
+- In the model of an office, slow members double the time in 4 seeds of 14. `TestSlowMembersMakeNoSoundOneLateBehindAThinLink` is marked.

@@ -48,13 +48,13 @@ func TestAFileEntersAnOfficeOnceAndSpreadsInTime(t *testing.T) {
 	}
 }
 
-func TestPoorSourcesMakeNoSoundMemberLateBehindAThinLink(t *testing.T) {
-	usual := scenario{shrunk: 32}.of(1, 32, 128).run().last
-	last := scenario{shrunk: 32, liars: 0.05, leavers: 0.1, slow: 0.2}.of(1, 32, 128).run().last
-	assert.Less(t, usual, 10*time.Second)
+func TestSlowMembersMakeNoSoundOneLateBehindAThinLink(t *testing.T) {
 	var fault error
-	if last > 10*time.Second {
-		fault = fmt.Errorf("they took %v, and not %v", last, usual)
+	for seed := range uint64(4) {
+		assert.Less(t, scenario{shrunk: 32, seed: seed}.of(1, 32, 32).run().last, 6*time.Second)
+		if last := (scenario{shrunk: 32, seed: seed, slow: 0.2}).of(1, 32, 32).run().last; last > 10*time.Second {
+			fault = fmt.Errorf("they took %v", last)
+		}
 	}
 	known.Fails(t, "they took", fault)
 }

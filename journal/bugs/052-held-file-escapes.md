@@ -113,3 +113,9 @@ Both need the very bytes, so a cache holds nothing. Counting every `cp` would ha
 **Left.** A copy that goes out or comes back by another program, is changed outside, or returns after a `vouch discard` or a restart of the client. The client sees only bytes come in, as from any source. `tr a b <held | sponge f` left too, since a shell opens the input, until [a later fix](producers-were-not-found.md).
 
 **Test.** `TestAHeldFileThatIsCopiedOutComesBackHeld`, `TestACopyOfAnIgnoredCopyOfAHeldFileStays`.
+
+## What is left today
+
+[Traces](what-came-of-a-held-file-was-forgotten.md) ended the routes under "Left" above. With real programs, text that goes out and comes back by other programs, changed, after a restart or after a discard is held or marked:
+`TestHeldTextThatLeavesTheMountComesBackHeldOrMarked`. Its row for text that comes back encoded is marked as open. A copy of a file whose writer still runs, and an ignored copy after a restart, pass in `issues`' scripts of held files.
+An ignored copy after a lost index is open: `TestWhatIsMadeOfAHeldFileIsStillKnownAfterALostIndex`.

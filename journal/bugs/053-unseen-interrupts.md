@@ -25,4 +25,4 @@ At a load of 160 both published 6 of 150. The rest are ends that pass while the 
 
 **Still open.** Before Linux 6.6 (6.15 in a container), a program whose end is missed is taken to have finished, and a hidden one's always is. A hidden program's pipeline is still not followed.
 
-**Test.** Two stories in `TestJudge`, `TestAVigilKeepsAFailureThatTheKernelForgets`, and `TestAnOldKernelForgetsHowAWriterEnded` for what is open.
+**Test.** Two stories in `TestJudge`, `TestAVigilKeepsAFailureThatTheKernelForgets`, and `TestNoHalfFileReplacesAGoodOneInSilence` for what is open.

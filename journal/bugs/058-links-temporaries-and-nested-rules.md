@@ -13,7 +13,7 @@
 
 **What else was considered.** Holding every name that looks temporary. `staging.yml` and `index.tmpl` are real files, and Python opens ignored ones whenever it runs.
 
-**Cost.** A file that is really called `tmp.csv`, and is written by such a program, waits for `vouch accept`. `TestRulesBelowTheTopAreSaidToHaveNoEffect` now covers `.vouchlocks` alone.
+**Cost.** A file that is really called `tmp.csv`, and is written by such a program, waits for `vouch accept`. `TestLockPatternsBelowTheTopAreSaidToHaveNoEffect` now covers `.vouchlocks` alone.
 
 **Tests.** `TestALinkToAnIgnoredFileStays`, `TestAProgramThatRenamesByALinkStillSaves`, `TestTheTemporaryFileOfARewriteStays`, `TestRulesInASubdirectoryKeepFilesBack`, `TestNewFilesWaitForASubdirectorysRules`.
 

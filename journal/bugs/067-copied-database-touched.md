@@ -27,7 +27,7 @@ late the journal is, and also if it never comes. That look runs apart from the w
 That test failed again at a load near 300, with 21 of 22 databases held, and then passed 40 of 40. Which one left was not recorded; the test now says.
 A late write-ahead log is not looked for: copies of live databases would all be held, and lack only commits.
 
-**Test.** `TestADatabaseThatIsCopiedInMidTransactionWaitsForItsJournalHoweverLate`, `TestACopiedDatabaseWaitsForTheNextStepsOfItsScript`, and `TestACopiedDatabaseLeavesIfItsJournalComesLate` for what is open.
+**Test.** `TestADatabaseThatIsCopiedInMidTransactionWaitsForItsJournalHoweverLate`, `TestACopiedDatabaseWaitsForTheNextStepsOfItsScript`, and `TestACopiedDatabaseIsMarkedIfItsJournalComesLate` for what is open.
 
 ## A copy of a database that is in the mount
 

@@ -19,3 +19,8 @@
 - **Test:** `TestTheLoserOfTwoPushesCannotPullUntilHerCommitIsSafe`.
 
 A model testing the client found that a colleague's `git gc` ended that guard, since it moves the branch into `packed-refs`. That file is now refused too. The same test shows it.
+
+## By the last author
+
+**Open.** A device's own index is refreshed by a real save, which beats the commit of a colleague who is offline. That colleague's index becomes a conflict copy: `TestGitStatusByTheLastAuthorBeatsNoColleaguesCommit`.
+Treating every refresh as no save takes one condition less. It was weighed and not built: git's plumbing, such as `apply --index`, would then find a stale index after `git status` in a repository that one person uses alone.

@@ -13,4 +13,4 @@ A folder's quota and its brake's threshold had the same hole: a late copy undid 
 
 **Cost.** Shard format 5, and new fields in the protocol. A round trip more when a device's copy of the locks is behind. An earlier device names no version, and is served as before.
 
-**Tests.** `TestARequestThatComesAgainAfterItsReleaseTakesNoLock`, `TestOthersReleasesDelayNoLock`, `TestALateCopyOfAQuotaDoesNotUndoTheNext`, `TestALateCopyOfAThresholdDoesNotUndoTheNext` and `TestFormatFourKeepsNoReleases` (`meta/folder`).
+**Tests.** `TestARequestThatComesAgainAfterItsReleaseTakesNoLock`, `TestReleasesOfOtherFilesDelayNoLock`, `TestALateCopyOfAQuotaDoesNotUndoTheNext`, `TestALateCopyOfAThresholdDoesNotUndoTheNext` and `TestFormatFourKeepsNoReleases` (`meta/folder`).

@@ -6,3 +6,4 @@
 - **Fix:** a row in the table of habits. A program that only summarises brings no holder of the text up to date.
 - **Twin:** `$(cat f | wc -l)` opens and reads as `$(cat f | sort)` does.
 - **Test:** `issues/unread-overwrites/read-for-another-purpose-excuses-old-text`.
+- **Open:** so that twin still lets old text replace a colleague's edit: `TestACountThroughAPipeBringsNoScriptUpToDate`.

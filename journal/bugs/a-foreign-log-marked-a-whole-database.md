@@ -6,3 +6,4 @@
 - **Fix:** a database that SQLite saved last on this device has left none behind. That is kept in memory, so after a restart it is marked as before.
 - **Rejected:** lifting the mark at the discard. If the journal was the database's own, colleagues still lack it.
 - **Test:** `issues/needless-holds`.
+- **Marked,** for the restart: `TestAForeignLogMarksNoDatabaseAfterARestart`.

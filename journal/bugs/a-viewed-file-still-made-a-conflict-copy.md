@@ -9,3 +9,4 @@
   after `v=$(cat f)`, `echo "$v" >/tmp/t; cp /tmp/t f` makes the same calls there as `cp /tmp/template f`, and the first must not replace the colleague's save.
 - **Cost:** none in speed or format.
 - **Test:** `TestAPersonWhoHasViewedAFileMayReplaceIt`. It was also run with bash on a real terminal, before and after.
+- **Marked:** `TestAScriptThatOnceTookAFileInMayReplaceItWithAnother`.

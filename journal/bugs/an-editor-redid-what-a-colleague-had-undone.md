@@ -17,4 +17,4 @@ A command of git or Mercurial that only reports now reads for nobody else, unles
 
 A program that made a file, and later hands new text to `tee` or an encoder, replaces a colleague's edit. Binding a child by its parent's saves would end that.
 But those are also the calls of a build tool that writes a placeholder and later runs a generator, which must replace what it finds, and the fault campaign checks that it does. No code was tried.
-`TestACopyThatComesBackOutOfSightOverwritesNothingUnread` has it marked.
+Such a save [now bears a mark](../staleness-by-the-device.md): `TestTextThatAParentHandsToItsChildIsMarked`.

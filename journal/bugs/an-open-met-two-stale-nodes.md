@@ -10,3 +10,5 @@
 - **Cost:** changes of names in that directory wait with such a lookup, for one block.
 - **What is left:** those two, a file that is replaced during each of three fetches before the outage, and an open whose first `ESTALE` came from a directory, as in seed 8332.
 - **Tests:** `TestASecondLookupGivesWhatCanBeReadIfTheDeviceGoesOffline` and `TestASecondLookupOfAConflictCopyOutlastsASaveThatContinuesIt`.
+- **The directory's route, shown:** 650,000 opens beneath directories that a colleague kept moving, swapping or saving in gave no `ESTALE`. With a program here making and removing names in the old parent, 722 of 64,000 did.
+  The kernel fails the lookup itself if it cannot lock that parent, and the client never hears of it. `TestAnOpenOutlastsAColleaguesMoveOutOfABusyDirectory` is marked.

@@ -20,4 +20,4 @@ A model found these by typing fifty commands that put an old copy back. The seco
 
 **Cost:** a hidden program that has opened such a copy makes a conflict copy even if it writes another text.
 
-**Tests:** `TestTextThatIsTakenFromAnUnfinishedSaveOverwritesNothingUnread`, and rows of the two `TestTextThatPassesThrough…` tests. `TestACopyThatComesBackOutOfSightOverwritesNothingUnread` is marked.
+**Tests:** `TestTextThatIsTakenFromAnUnfinishedSaveOverwritesNothingUnread`, and rows of the two `TestTextThatPassesThrough…` tests. What is left [now bears a mark](../staleness-by-the-device.md), or is a conflict copy.

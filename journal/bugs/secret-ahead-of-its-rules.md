@@ -14,7 +14,7 @@ since they end when they are done. By behaviour, a renderer that makes a directo
 **Still open.** Rules that come over 8 s after the file, or never, as when the copy is interrupted, or from a program that is not on the list. Nothing tells that an archive has rules further on, so only waiting for the whole copy would do. Keeping its turn,
 an hour's copy would stop every other save of the folder; without one, markers would pass its files. Either way a copy larger than the free disk could not be evicted as it comes.
 
-**Test.** `TestAFileThatIsUnpackedBeforeItsRulesStays`, `TestAProjectsRulesKeepBackWhatIsCopiedInAheadOfThem`, `TestEachSaveOfACopierIsARevisionAndLeavesAsItEnds`, and `TestAFileThatIsUnpackedLongBeforeItsRulesStays` and `TestAPlainlyNamedFileThatIsUnpackedAsTheClientIsKilledStays` for what is open.
+**Test.** `TestAFileThatIsUnpackedBeforeItsRulesStays`, `TestAProjectsRulesKeepBackWhatIsCopiedInAheadOfThem`, `TestEachSaveOfACopierIsARevisionAndLeavesAsItEnds`, and `TestAFileThatIsUnpackedLongBeforeItsRulesStays` for what is open.
 
 ## With extended attributes
 

@@ -29,3 +29,5 @@ One run each, on a shared machine at a load of 40 to 230. With two fifths of a c
 **Left.** With a fifth of a core that case still runs out of its own time, though it no longer dials in a storm. At a load of 250 on 32 cores, two cases did, one before anything was cut. So `.ci/test` still runs it alone. A handshake still has only 10 s.
 
 **Test.** `TestAStarvedClientKeepsItsConnectionsAndGetsItsAnswers`, on the simulated clock. The old code dialled 18 times where 4 do.
+
+**The two stalls.** `TestAServerThatHungAndWasResetRejoinsAsSoonAsAnyOther` is marked: 9.4 s against 0.3, at the worst moment. The 4 s of a cut that moves did not show in 300 moves on the simulated network, so it has no test.

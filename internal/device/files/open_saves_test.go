@@ -17,19 +17,25 @@ import (
 )
 
 func TestASlowMoveAwaySaveShowsNoGap(t *testing.T) {
-	inBubble(t, func(t *testing.T, s *servers) {
-		a, b := s.join("a"), s.join("b")
-		editor := a.as(newEditor())
-		editor.write("doc", "first")
-		settle(a, b)
-		editor.rename("doc", "doc~")
-		time.Sleep(slowly)
-		_, err := b.tryRead("doc")
-		editor.write("doc", "second")
-		editor.remove("doc~")
-		require.Equal(t, tree{"doc": "second"}, requireSame(a, b))
-		require.NoError(t, err)
-	})
+	for _, takes := range []time.Duration{slowly, time.Minute} {
+		inBubble(t, func(t *testing.T, s *servers) {
+			a, b := s.join("a"), s.join("b")
+			editor := a.as(newEditor())
+			editor.write("doc", "first")
+			settle(a, b)
+			editor.rename("doc", "doc~")
+			time.Sleep(takes)
+			_, err := b.tryRead("doc")
+			editor.write("doc", "second")
+			editor.remove("doc~")
+			require.Equal(t, tree{"doc": "second"}, requireSame(a, b))
+			if takes == slowly {
+				require.NoError(t, err)
+			} else {
+				known.Fails(t, "no such file", err)
+			}
+		})
+	}
 }
 
 func TestASmallSavePassesAnUnrelatedUpload(t *testing.T) {
