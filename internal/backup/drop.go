@@ -48,8 +48,7 @@ func (a *Archive) Drop(ctx context.Context, numbers []int) (freed uint64, _ erro
 	if len(kept) == 0 {
 		return 0, fmt.Errorf("that would leave no backup. If you mean it, delete %s", a.dir)
 	}
-	a.useRoom()
-	defer a.keepRoom()
+	defer a.keepRoom(a.useRoom())
 	if err := a.eachGroup(ctx, 0, len(kept[0].Groups), func(ctx context.Context, s store) error {
 		_, err := s.needed(ctx, kept, func(wire.BlockKey) bool { return false })
 		return cmp.Or(err, s.doubtErased(slices.Concat(kept, dropped), len(kept)+len(dropped) == len(all)))

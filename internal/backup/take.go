@@ -69,7 +69,7 @@ func (a *Archive) Take(ctx context.Context, cluster Cluster, progress *Progress)
 		m.Lost += count
 	}
 	m.Ended, m.Added = time.Now().UTC(), progress.Bytes.Load()
-	defer a.keepRoom()
+	defer a.keepRoom(false)
 	return m, a.saveManifest(m)
 }
 

@@ -35,7 +35,7 @@ const (
 
 var pageName = regexp.MustCompile(`^\d{10}-[0-9a-f]{16}$`)
 
-// ErrDamaged is in the error for a page that does not match its name.
+// ErrDamaged is in the error for a page that does not match its name, or is missing.
 var ErrDamaged = errors.New("is damaged")
 
 // Copy is one cluster's decisions in one place.
@@ -90,7 +90,25 @@ func (c Copy) Read() (all []*wire.Decision, err error) {
 		page, failure := c.page(name)
 		all, err = append(all, page.GetAll()...), errors.Join(err, failure)
 	}
-	return all, err
+	return all, errors.Join(err, c.checkGaps(names))
+}
+
+// checkGaps fails if an ordinal is missing since the log was last copied from its start.
+func (c Copy) checkGaps(names []string) error {
+	missing, after, next := 0, 0, 1
+	for i, name := range names {
+		if ordinalOf(name) > next {
+			missing, after = next, i
+		}
+		next = ordinalOf(name) + 1
+	}
+	if missing == 0 || slices.ContainsFunc(names[after:], func(name string) bool {
+		page, err := c.page(name)
+		return err == nil && page.Last == uint64(len(page.All))
+	}) {
+		return nil
+	}
+	return fmt.Errorf("%s %w: it lacks page %d", c.path(""), ErrDamaged, missing)
 }
 
 // Log reads one page of the cluster's.
@@ -128,17 +146,18 @@ func (c Copy) Outruns(log Log) bool {
 // Extend durably adds what follows the last page, and returns the number up to which the copy has the log.
 func (c Copy) Extend(log Log) (through uint64, _ error) { return c.extend(log, false) }
 
-// Mend is Extend, but reads every page, and copies the whole log again if one is damaged.
+// Mend is Extend, but reads every page, and copies the whole log again if one is damaged or missing.
 func (c Copy) Mend(log Log) (through uint64, _ error) {
 	names, err := c.names()
 	if err != nil {
 		return 0, err
 	}
+	hasGap := c.checkGaps(names) != nil
 	damaged := slices.DeleteFunc(names, func(name string) bool {
 		_, err := c.page(name)
 		return !errors.Is(err, ErrDamaged)
 	})
-	if through, err = c.extend(log, len(damaged) > 0); err != nil {
+	if through, err = c.extend(log, hasGap || len(damaged) > 0); err != nil {
 		return 0, err
 	}
 	for _, name := range damaged {

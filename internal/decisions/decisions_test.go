@@ -65,6 +65,21 @@ func TestDamageIsReportedAndMended(t *testing.T) {
 	require.Subset(t, timesIn(t, kept), []int64{1, 2})
 }
 
+func TestAMissingPageIsReportedAndMended(t *testing.T) {
+	for missing := range 2 {
+		kept := copyOf(t, []int64{1}, []int64{1, 2}, []int64{1, 2, 3})
+		pages, err := filepath.Glob(filepath.Join(kept.Home, decisions.Directory, "*"))
+		require.NoError(t, err)
+		require.NoError(t, os.Remove(pages[missing]))
+		rest, err := kept.Read()
+		require.ErrorIs(t, err, decisions.ErrDamaged)
+		require.Len(t, rest, 2)
+		_, err = kept.Mend(logOf(t, 1, 2, 3))
+		require.NoError(t, err)
+		require.Subset(t, timesIn(t, kept), []int64{1, 2, 3})
+	}
+}
+
 func TestAnotherClustersDecisionsAreRefused(t *testing.T) {
 	all, err := decisions.Copy{Home: copyOf(t, []int64{1}).Home, Cluster: []byte("hers")}.Read()
 	require.ErrorContains(t, err, "another cluster")

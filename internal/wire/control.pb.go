@@ -1155,6 +1155,7 @@ type Restriction struct {
 	Version       uint64                 `protobuf:"varint,7,opt,name=version,proto3" json:"version,omitempty"`
 	TimeNs        int64                  `protobuf:"varint,8,opt,name=time_ns,json=timeNs,proto3" json:"time_ns,omitempty"`
 	UntilNs       int64                  `protobuf:"varint,160,opt,name=until_ns,json=untilNs,proto3" json:"until_ns,omitempty"`          // Of a membership, as in Grant.
+	EndsName      bool                   `protobuf:"varint,162,opt,name=ends_name,json=endsName,proto3" json:"ends_name,omitempty"`       // Of a revocation: the device was revoked, and not just given a new token.
 	ByProvider    bool                   `protobuf:"varint,161,opt,name=by_provider,json=byProvider,proto3" json:"by_provider,omitempty"` // Of a disabling, which the provider may then end.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1251,6 +1252,13 @@ func (x *Restriction) GetUntilNs() int64 {
 		return x.UntilNs
 	}
 	return 0
+}
+
+func (x *Restriction) GetEndsName() bool {
+	if x != nil {
+		return x.EndsName
+	}
+	return false
 }
 
 func (x *Restriction) GetByProvider() bool {
@@ -3856,7 +3864,7 @@ const file_control_proto_rawDesc = "" +
 	"\rmember_counts\x18( \x03(\v2\x12.vouch.MemberCountR\fmemberCounts\x12=\n" +
 	"\frestrictions\x18Z \x01(\v2\x19.vouch.SignedRestrictionsR\frestrictions\x12$\n" +
 	"\rassigned_site\x18\xc8\x01 \x01(\tR\fassignedSite\x12\x19\n" +
-	"\acircles\x18\xa0\x01 \x03(\x06R\acircles\"\xa8\x03\n" +
+	"\acircles\x18\xa0\x01 \x03(\x06R\acircles\"\xc6\x03\n" +
 	"\vRestriction\x12\x16\n" +
 	"\x06device\x18\x01 \x01(\tR\x06device\x12+\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x17.vouch.Restriction.KindR\x04kind\x12\x16\n" +
@@ -3868,7 +3876,8 @@ const file_control_proto_rawDesc = "" +
 	"\brestored\x18\x06 \x01(\x04R\brestored\x12\x18\n" +
 	"\aversion\x18\a \x01(\x04R\aversion\x12\x17\n" +
 	"\atime_ns\x18\b \x01(\x03R\x06timeNs\x12\x1a\n" +
-	"\buntil_ns\x18\xa0\x01 \x01(\x03R\auntilNs\x12 \n" +
+	"\buntil_ns\x18\xa0\x01 \x01(\x03R\auntilNs\x12\x1c\n" +
+	"\tends_name\x18\xa2\x01 \x01(\bR\bendsName\x12 \n" +
 	"\vby_provider\x18\xa1\x01 \x01(\bR\n" +
 	"byProvider\"j\n" +
 	"\x04Kind\x12\x0e\n" +

@@ -390,6 +390,7 @@ func (m *Restriction) CloneVT() *Restriction {
 	r.Version = m.Version
 	r.TimeNs = m.TimeNs
 	r.UntilNs = m.UntilNs
+	r.EndsName = m.EndsName
 	r.ByProvider = m.ByProvider
 	if rhs := m.Key; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
@@ -1906,6 +1907,9 @@ func (this *Restriction) EqualVT(that *Restriction) bool {
 		return false
 	}
 	if this.ByProvider != that.ByProvider {
+		return false
+	}
+	if this.EndsName != that.EndsName {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -4177,6 +4181,18 @@ func (m *Restriction) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.EndsName {
+		i--
+		if m.EndsName {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0xa
+		i--
+		dAtA[i] = 0x90
 	}
 	if m.ByProvider {
 		i--
@@ -7001,6 +7017,9 @@ func (m *Restriction) SizeVT() (n int) {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.UntilNs))
 	}
 	if m.ByProvider {
+		n += 3
+	}
+	if m.EndsName {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -10625,6 +10644,26 @@ func (m *Restriction) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.ByProvider = bool(v != 0)
+		case 162:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EndsName", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.EndsName = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -19335,6 +19374,26 @@ func (m *Restriction) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.ByProvider = bool(v != 0)
+		case 162:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EndsName", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.EndsName = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -265,11 +265,12 @@ func (e *edit) replaceDevice(old, device *wire.Device) {
 	recount(e.state.Totals, old, device)
 	e.devices[device.Name] = device
 	e.later(func() { kv.Save(e.tx, named(deviceTag, device.Name), device) })
+	endsName := device.Revoked && e.command.Format >= formats.Leavers
 	if enrolled(old) && (device.Revoked || !bytes.Equal(old.PublicKey, device.PublicKey)) {
 		e.later(func() {
-			e.decide(&wire.Restriction{Device: old.Name, Kind: wire.Restriction_REVOCATION, Key: old.PublicKey}, true)
+			e.decide(&wire.Restriction{Device: old.Name, Kind: wire.Restriction_REVOCATION, Key: old.PublicKey, EndsName: endsName}, true)
 		})
 	} else if old.Invited() && !bytes.Equal(old.TokenKey, device.TokenKey) {
-		e.later(func() { e.logEndOfToken(old) })
+		e.later(func() { e.logEndOfToken(old, endsName) })
 	}
 }

@@ -134,7 +134,7 @@ func (m *machine) cancelTokens(unwanted func(*wire.Device) bool) (names []string
 		return true
 	})
 	for _, device := range invited {
-		m.logEndOfToken(device)
+		m.logEndOfToken(device, false)
 		device.TokenKey, names = nil, append(names, device.Name)
 		kv.Save(m.tx, named(deviceTag, device.Name), device)
 	}
@@ -142,10 +142,11 @@ func (m *machine) cancelTokens(unwanted func(*wire.Device) bool) (names []string
 }
 
 // logEndOfToken lets a copy of the log show a rollback that has brought the token back. No device needs to hear of it.
-func (m *machine) logEndOfToken(invited *wire.Device) {
+func (m *machine) logEndOfToken(invited *wire.Device, endsName bool) {
 	if m.command.Format >= formats.Leavers {
 		r := &wire.Restriction{
-			Device: invited.Name, Kind: wire.Restriction_REVOCATION, Key: invited.TokenKey, Restored: m.state.Restored, Version: m.state.Version + 1, TimeNs: m.command.TimeNs,
+			Device: invited.Name, Kind: wire.Restriction_REVOCATION, Key: invited.TokenKey, EndsName: endsName,
+			Restored: m.state.Restored, Version: m.state.Version + 1, TimeNs: m.command.TimeNs,
 		}
 		kv.Save(m.tx, matter(kv.Table(decisionTag), r), r)
 		m.log(&wire.Decision{Restriction: r})

@@ -215,7 +215,7 @@ func isForgotten(r kv.Reader, one *wire.Restriction) bool {
 	} else if one.Kind == wire.Restriction_REVOCATION {
 		device := loadDevice(r, one.Device)
 		mayEnrol := device == nil && access.IsNode(one.Device) || device.Invited()
-		return revokes(one, device) || mayEnrol && loadState(r).Format >= formats.Leavers
+		return revokes(one, device) || endsInvitation(one, device) || mayEnrol && loadState(r).Format >= formats.Leavers
 	}
 	_, known := allowance(r, one)
 	return known
@@ -223,6 +223,11 @@ func isForgotten(r kv.Reader, one *wire.Restriction) bool {
 
 func revokes(one *wire.Restriction, device *wire.Device) bool {
 	return enrolled(device) && bytes.Equal(one.Key, device.PublicKey)
+}
+
+// endsInvitation reports a device that had yet to enrol when the group's history was lost, and was revoked after that.
+func endsInvitation(one *wire.Restriction, device *wire.Device) bool {
+	return one.EndsName && device != nil && !device.Revoked && !enrolled(device) && device.InvitedNs < one.TimeNs
 }
 
 // Forgotten returns those of the restrictions that the group has lost.
@@ -284,9 +289,10 @@ func (m *machine) reimpose(list *wire.Restrictions) {
 // follow stages a decision that was handed back. One that changes nothing is kept too, against an older one that comes later.
 func (e *edit) follow(one *wire.Restriction) (action string, _ error) {
 	if one.Kind == wire.Restriction_REVOCATION {
-		if e.command.Format >= formats.Leavers && !revokes(one, loadDevice(e.tx, one.Device)) {
-			e.keepDecision(one)
-			return "refuse a key or a token of device " + one.Device, nil
+		if device := loadDevice(e.tx, one.Device); e.command.Format >= formats.Leavers && !revokes(one, device) {
+			if e.keepDecision(one); !endsInvitation(one, device) {
+				return "refuse a key or a token of device " + one.Device, nil
+			}
 		}
 		return e.revoke(one.Device)
 	}
