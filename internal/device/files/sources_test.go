@@ -42,3 +42,29 @@ func TestAProgramsWorkingCopyOfAnIgnoredFileStaysWhateverComesAfterItsReading(t 
 		})
 	}
 }
+
+func TestASecondSaveOfAnIgnoredFileStaysThoughItsDirectoryWasRenamed(t *testing.T) {
+	for way, save := range waysToSaveAgain {
+		t.Run(way, func(t *testing.T) {
+			inBubble(t, func(t *testing.T, s *servers) {
+				a, b := s.join("a"), s.join("b")
+				a.mkdir("show")
+				a.write("show/"+rulesName, "settings\n")
+				time.Sleep(time.Minute)
+				editor := a.program()
+				editor.write("show/settings", "secret 1")
+				save(editor, "show/settings", "secret 2")
+				editor.write("show/doc", "first")
+				settle(a, b)
+				b.rename("show", "old")
+				b.mkdir("show")
+				settle(b, a)
+				editor.write("show/settings", "secret 3")
+				save(editor, "show/settings", "secret 4")
+				editor.write("show/doc", "second")
+				requireNoLeak(a, b)
+				require.Equal(t, "second", b.read("show/doc"))
+			})
+		})
+	}
+}

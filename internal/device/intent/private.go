@@ -97,18 +97,20 @@ func (j *Judge) editsPrivately(p Process, n Inode) bool {
 	return j.savesPrivately(program, e)
 }
 
-// KeepIfRewritten ignores a new file that has the path of an ignored one which its writer has read, or is named as its working copy.
+// KeepIfRewritten ignores a new file that has the path of an ignored one which its writer has read or saved, or is named as the working copy of one that it has read.
 // One that sounds private counts wherever it was read, since whoever copies a project is not thinking of each thing in it.
 func (j *Judge) KeepIfRewritten(program *seen.Program, e tree.File) {
-	hasRead := func(name string) bool {
+	own := string(e.Place.Name)
+	holds := func(name string) bool {
 		if name == "" {
 			return false
 		}
 		t := j.rivalOf(e, tree.PlaceIn(e.Place.Directory, name))
-		return program.Known(t).Source == seen.ByReading && j.knowsPrivate(program, e.Folder, t)
+		known := program.Known(t)
+		hasSaved := name == own && known.Source == seen.BySaving && known.Revision == seen.Private
+		return (known.Source == seen.ByReading || hasSaved) && j.knowsPrivate(program, e.Folder, t)
 	}
-	name := string(e.Place.Name)
-	if j.sources.HasOpened(program, name) && j.rules.SoundsPrivate(e) || hasRead(name) || hasRead(cmp.Or(sharing.Original(name), sharing.Stem(name))) {
+	if j.sources.HasOpened(program, own) && j.rules.SoundsPrivate(e) || holds(own) || holds(cmp.Or(sharing.Original(own), sharing.Stem(own))) {
 		j.core.SetIgnored(e.Key, true)
 	}
 }
