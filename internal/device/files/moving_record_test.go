@@ -84,6 +84,25 @@ func TestAMoveDeletesOnlyWhatItHasCopied(t *testing.T) {
 	})
 }
 
+func TestAMoveOfAnEmptyFileSparesWhatAColleagueWroteInIt(t *testing.T) {
+	for copied, isKept := range map[string]bool{"notes": true, "unrelated": false} {
+		t.Run(copied, func(t *testing.T) {
+			inBubble(t, func(t *testing.T, s *servers) {
+				m, colleague := s.moverOf("a1")
+				m.archiveIsOpen.Store(true)
+				m.write("notes", "")
+				settle(m.member, colleague)
+				cp := m.as(newEditor())
+				cp.write("../archive/"+copied, cp.read("notes"))
+				colleague.rewrite("notes", "theirs")
+				settle(colleague, m.member)
+				m.as(newEditor()).remove("notes")
+				require.Equal(t, isKept, requireSame(m.member, colleague)["notes"] == "theirs")
+			})
+		})
+	}
+}
+
 func TestAColleaguesNewFileCanBeDeletedAfterItsDirectoryWasCopied(t *testing.T) {
 	eachWayToMove(t, func(t *testing.T, m *mover, colleague *member, copyOut, _ func()) {
 		m.archiveIsOpen.Store(true)

@@ -74,9 +74,7 @@ func (m Moves) Open(e tree.File, run uint64) {
 	if m.isIdle() || !e.Exists() {
 		return
 	}
-	if v := m.versionOf(e); v.Size > 0 {
-		m.Core.State(e.Folder).reads.note(read{v, e.ID, xxh3.Hash(e.Place.Name), run, m.Tick()})
-	}
+	m.Core.State(e.Folder).reads.note(read{m.versionOf(e), e.ID, xxh3.Hash(e.Place.Name), run, m.Tick()})
 }
 
 func (m Moves) versionOf(e tree.File) version {
@@ -114,7 +112,7 @@ func (m Moves) tieToReads(e tree.File) {
 		m.Core.State(e.Folder).saves.note(read{version: version{Sum: saved.Sum}, file: e.ID, atNs: m.Tick()})
 	}
 	for _, f := range m.Core.Folders() {
-		if f == e.Folder || saved.Size == 0 {
+		if f == e.Folder {
 			continue
 		}
 		for _, read := range m.Core.State(f).reads.take(saved, xxh3.Hash(e.Place.Name)) {

@@ -84,7 +84,7 @@ func (s *reads) latest(sum uint64) (found []read) {
 	return found
 }
 
-// take returns the reads of which a save may be the copy: those of its name, if there are any.
+// take returns the reads of which a save may be the copy: those of its name, if there are any. Empty files have only their names to go by.
 func (s *reads) take(saved version, name uint64) (taken []read) {
 	for _, by := range saved.keys() {
 		for _, all := range []map[version][]read{s.older, s.newer} {
@@ -93,6 +93,8 @@ func (s *reads) take(saved version, name uint64) (taken []read) {
 			if i := slices.IndexFunc(alike[:min(len(alike), maxAlike+1)], isNamesake); i >= 0 {
 				alike[0], alike[i] = alike[i], alike[0]
 				alike = alike[:1]
+			} else if saved.Size == 0 {
+				continue
 			}
 			for _, r := range alike {
 				if by.Sum != 0 || !r.isComparable(saved) {

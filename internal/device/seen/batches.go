@@ -48,6 +48,11 @@ func (p *Program) batch() batch {
 	return batch{p.starter().process, p.head().info.Group, p.starter().info.Stamp}
 }
 
+// isInBatchOf allows for a shell that has become its last command.
+func (p *Program) isInBatchOf(q *Program) bool {
+	return p.batch() == q.batch() || p.head().parent == q && p.head().isInJobOf(q)
+}
+
 // stream is where a program's standard input or output led when it first mattered.
 type stream uint8
 

@@ -79,6 +79,7 @@ func (p *Program) noteReading(t Target) (counts bool) {
 	counts = !p.info.Compares || before.behind(t) == nil
 	if p.isFilter() || p.info.Copies {
 		all.now.copied, all.copies = all.now.last, p.withCopy(all.copies, t, counts)
+		p.noteCopier(t)
 	} else if p.info.ShowsText && p.info.HasTerminal {
 		ends := func(old reading) bool { return old.isBehind(t) && !p.isInJobOf(old.reader) }
 		if all.copies = slices.DeleteFunc(all.copies, ends); ends(before.copied) {
@@ -156,13 +157,21 @@ func (t *Table) noteMovedAway(from Target) {
 	}
 }
 
+// noteCopier keeps the last copy of a file by each of a few batches.
+func (p *Program) noteCopier(t Target) {
+	copiers, _ := p.table.copiers.Peek(t.File)
+	copiers = slices.DeleteFunc(copiers, func(old reading) bool { return old.reader.isInBatchOf(p) })
+	p.table.copiers.Add(t.File, append(slices.Delete(copiers, 0, max(0, len(copiers)+1-maxCopies)), reading{p, p.table.now()}))
+}
+
 // BeginRemoval runs before p's deletion or move of the target is judged. That brings no old text
-// back, so it only counts on a copy that its own job has made, as in `tar cf /tmp/a.tar d && rm -r d`.
+// back, so it only counts on a copy that its own job has made, as in `tar cf /tmp/a.tar d && rm -r d`. The file may have been moved since.
 func (p *Program) BeginRemoval(t Target) {
 	all, _ := p.table.readings.Peek(t.Path)
+	copiers, _ := p.table.copiers.Peek(t.File)
 	p.source = nil
-	for _, old := range all.now.both() {
-		if old.isBehind(t) && (old.reader.info.Copies || old.reader.outlet() != kept) && old.reader.batch() == p.batch() && !p.Knows(t) {
+	for _, old := range slices.Concat(copiers, all.now.both()) {
+		if old.isBehind(t) && (old.reader.info.Copies || old.reader.outlet() != kept) && old.reader.isInBatchOf(p) && !p.Knows(t) {
 			p.source = old.reader
 		}
 	}

@@ -73,6 +73,7 @@ type Table struct {
 	ways       *simplelru.LRU[uint64, []Way]        // By the path that they lead to.
 	misses     *simplelru.LRU[uint64, []*miss]      // By path.
 	readings   *simplelru.LRU[uint64, pathReadings] // By path.
+	copiers    *simplelru.LRU[uint64, []reading]    // By file.
 	savers     *simplelru.LRU[Sum, saver]
 	left       *simplelru.LRU[uint64, origin] // By path, and by file.
 	missedLeft map[uint64]origin              // Those that have made way there, while a running program has yet to read them.
@@ -84,10 +85,11 @@ func NewTable(describe func(Process) (ProcessInfo, bool), now func() int64, log 
 	ways, _ := simplelru.NewLRU[uint64, []Way](maxLinkedPaths, nil)
 	misses, _ := simplelru.NewLRU[uint64, []*miss](maxMissedPaths, nil)
 	readings, _ := simplelru.NewLRU[uint64, pathReadings](maxReadPaths, nil)
+	copiers, _ := simplelru.NewLRU[uint64, []reading](maxReadPaths, nil)
 	savers, _ := simplelru.NewLRU[Sum, saver](maxOwnSaves, nil)
 	t := &Table{
 		describe: describe, now: now, log: log, programs: map[Process]*Program{},
-		ownSaves: ownSaves, ways: ways, misses: misses, readings: readings, savers: savers, missedLeft: map[uint64]origin{},
+		ownSaves: ownSaves, ways: ways, misses: misses, readings: readings, copiers: copiers, savers: savers, missedLeft: map[uint64]origin{},
 	}
 	t.left, _ = simplelru.NewLRU(2*maxOwnSaves, t.keepIfMissed)
 	return t

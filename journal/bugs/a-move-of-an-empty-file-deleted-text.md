@@ -1,0 +1,7 @@
+# A move of an empty file deleted a colleague's text
+
+- **Who found it:** a model that tested the client. The sixth release has it too.
+- **How it showed:** `cp notes ../other` of an empty file; a colleague wrote in the original; `rm notes` deleted that in silence.
+- **Cause:** empty files were never tied to their copies, since all have the same bytes.
+- **Fix:** they are tied if the names agree too.
+- **Test:** `TestAMoveOfAnEmptyFileSparesWhatAColleagueWroteInIt`, and a script of `issues/moves-of-empty-files`.

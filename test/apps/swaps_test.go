@@ -1,0 +1,51 @@
+package apps
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+)
+
+func TestAJobDeletesOnlyWhatItHasCopiedWhereverItHasMovedThat(t *testing.T) {
+	bed, a, b := pair(t)
+	jobs := []struct {
+		before, after string
+		isKept        bool
+	}{
+		{`cp -a $d $d.new`, `mv $d $d.old; mv $d.new $d; rm -r $d.old`, true},
+		{`tar cf $OUTSIDE/$d.tar $d`, `mv $d $d-done; rm -r $d-done`, true},
+		{`cp $d/page $OUTSIDE/$d`, `mv $d/page $d/done; rm $d/done`, true},
+		{`cp -a $d $OUTSIDE/$d`, `cp -a $d $OUTSIDE/$d-again; mv $d $d-done; rm -r $d-done`, false},
+		{`true`, `mv $d $d-done; rm -r $d-done`, false},
+		{`cp -a $d $OUTSIDE/$d`, `rm -r $d`, true}, // The shell becomes this command.
+	}
+	var before, after string
+	for i, job := range jobs {
+		sh(t, a, fmt.Sprintf("mkdir d%d; echo first >d%[1]d/page", i))
+		before += fmt.Sprintf("d=d%d; %s; ", i, job.before)
+		after += fmt.Sprintf("; d=d%d; %s", i, job.after)
+	}
+	bed.Sync()
+	script := shell(t, a.Path("."), "OUTSIDE="+t.TempDir()+"; "+before+"echo; read"+after)
+	goOn, err := script.StdinPipe()
+	require.NoError(t, err)
+	said, err := script.StdoutPipe()
+	require.NoError(t, err)
+	require.NoError(t, script.Start())
+	_, err = said.Read(make([]byte, 1))
+	require.NoError(t, err)
+	bed.Sync()
+	sh(t, b, `for d in d?; do echo "theirs in $d" >>$d/page; done`)
+	bed.Sync()
+	_, err = goOn.Write([]byte("\n"))
+	require.NoError(t, err)
+	require.NoError(t, script.Wait())
+	bed.Sync()
+	left := sh(t, b, "grep -rh theirs . || true")
+	for i, job := range jobs {
+		assert.Equal(t, job.isKept, strings.Contains(left, fmt.Sprint("theirs in d", i)), job)
+	}
+}
