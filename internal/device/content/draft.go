@@ -40,6 +40,23 @@ func (s *Store) admitDraft() error {
 	return s.cfg.Admit()
 }
 
+// AwaitBody does the waiting of an Edit, which lasts for as long as the disk takes to apply a save. It calls unlocked only if it must wait.
+func (v *Version) AwaitBody(unlocked func(wait func())) {
+	if v.mu.TryRLock() {
+		b := v.body
+		if v.mu.RUnlock(); b.mu.TryRLock() {
+			b.mu.RUnlock()
+			return
+		}
+	}
+	unlocked(func() {
+		v.mu.RLock()
+		defer v.mu.RUnlock()
+		v.body.mu.RLock()
+		defer v.body.mu.RUnlock()
+	})
+}
+
 // Edit starts a draft that reads as base. Its cost does not follow base's size.
 // The draft keeps base open.
 func (s *Store) Edit(name Name, base *Version) (*Draft, error) {

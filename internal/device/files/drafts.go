@@ -50,7 +50,9 @@ func (c *Core) change(ctx context.Context, p Process, n *node, h *handle, change
 	err := c.withRoom(func() (err error) {
 		n.writing.RLock()
 		defer n.writing.RUnlock()
-		c.mu.Lock()
+		if c.mu.Lock(); n.work == nil && n.version != nil && !change.empties {
+			n.version.AwaitBody(c.unlocked)
+		}
 		if err = c.keepSaves(h, change); err != nil {
 			w = n.work
 		} else {
