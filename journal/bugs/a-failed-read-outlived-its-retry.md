@@ -14,3 +14,6 @@
   A load run gave six records with the symptom of [seeds 9801 and 9815](../refused-work.md#its-failed-seeds-on-main), which makes this their likeliest cause. Letting the save take the name with a mark would publish
   what a program made without its file, so that was not done. The script `history/failed-read-sends-a-lone-writers-saves-to-a-conflict-copy` is marked.
 - **Marked:** `TestAFailedReadMakesNoConflictCopyIfAnotherProgramFillsTheCache`.
+- **Weighed again, and not built:** the script and `TestAProgramThatCouldNotReadAFileDoesNotReplaceIt` play one history and want opposite ends: the device's own file is evicted, a read fails offline, and the program saves once connected.
+  A copy only for a shorter save does not part them, since that test's harmful save is the longer. What is left is a fsync, which a program that starts again from nothing makes too. The sixth release makes the same copy.
+  Marking the program's later markers, as for a held save, would end the silence and not the fault.

@@ -12,3 +12,6 @@ FUSE does not say whether a lock is a process's or an open file's, and `/proc` s
 **Left.** Hidden processes that deadlock within one file, each through one descriptor, wait unless both have closed some file on the mount.
 
 **Tests.** Under `-as-user`: `TestLocksOfOpenFilesAreInNoDeadlock`, which used to race a timer of one second, `TestADeadlockWithinOneFileIsRefused` and `TestAChildKeepsOnlyTheReadLocksOfOpenFiles`.
+
+**Weighed, and not built.** Breaking a circle that has stood for some seconds among programs of one thread. `TestLocksOfOpenFilesAreInNoDeadlock` has its healthy twin, where a signal's handler lets go at any later time.
+`conceded/hidden-programs-deadlock-for-ever` is marked.
