@@ -11,3 +11,5 @@
 **Tests.** `client/restart-spreads-a-flock-to-a-file-rotated-since-a-rebuild`, and `TestAFlockFollowsAFileThatIsRotatedAfterALostIndex`.
 
 **Open.** Directories and ignored files: `client/lost-index-ends-a-flock-on-a-directory` is marked. Handing on the path, for use only by a client whose index is new, was not tried.
+A tester also found that a file which is rotated before the index is lost leaves its lock to its successor, since the id stays with the name and nothing rewrites the bequest:
+`client/lost-index-moves-a-flock-from-a-rotated-file-to-its-successor` is marked.

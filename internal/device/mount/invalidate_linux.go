@@ -18,15 +18,15 @@ import (
 // each notice wait for locks that applications hold while they wait for the
 // core, so notices are queued, and sent by a goroutine that holds nothing.
 type invalidator struct {
-	mu          sync.Mutex
-	queue       []notice
-	queued      map[notice]struct{}
-	sending     map[notice]struct{} // Taken from the queue, and perhaps not yet heard.
-	waiting     map[notice]int      // Sent, but waiting for pages that are being read, or for a locked directory.
-	moves       []vfs.Node          // Directories that have a new path.
-	folderNames []string            // Those that the moves give and take.
-	drained     []func()
-	heardAt     *atomic.Uint64 // Gets the time at which the kernel has heard the queue.
+	mu        sync.Mutex
+	queue     []notice
+	queued    map[notice]struct{}
+	sending   map[notice]struct{} // Taken from the queue, and perhaps not yet heard.
+	waiting   map[notice]int      // Sent, but waiting for pages that are being read, or for a locked directory.
+	moves     []move
+	unsettled map[notice]int // The names of the moves that the kernel has yet to make.
+	drained   []func()
+	heardAt   *atomic.Uint64 // Gets the time at which the kernel has heard the queue.
 	expectations
 
 	dropping sync.WaitGroup
@@ -47,6 +47,7 @@ func newInvalidator() *invalidator {
 	return &invalidator{
 		queued:       map[notice]struct{}{},
 		waiting:      map[notice]int{},
+		unsettled:    map[notice]int{},
 		heardAt:      new(atomic.Uint64),
 		expectations: expectations{expected: map[vfs.Node]int{}, overdue: map[vfs.Node]int{}},
 		wake:         make(chan struct{}, 1),
@@ -57,7 +58,11 @@ func newInvalidator() *invalidator {
 
 // InvalidateName implements vfs.Kernel.
 func (v *invalidator) InvalidateName(directory vfs.Node, name string) {
-	v.add(notice{node: directory, name: name})
+	if n := (notice{node: directory, name: name}); v.isUnsettled(n) {
+		v.expireBeforeMove(n)
+	} else {
+		v.add(n)
+	}
 }
 
 // InvalidateNode implements vfs.Kernel.
@@ -65,20 +70,6 @@ func (v *invalidator) InvalidateNode(node vfs.Node) { v.add(notice{node: node}) 
 
 // InvalidateAttributes implements vfs.Kernel.
 func (v *invalidator) InvalidateAttributes(node vfs.Node) { v.add(notice{node: node, mild: true}) }
-
-// DirectoryMoved implements vfs.Kernel.
-func (v *invalidator) DirectoryMoved(directory, parent vfs.Node, name string) {
-	if parent != 0 && parent != vfs.Root {
-		v.add(notice{node: parent, name: name, mild: true})
-		v.add(notice{node: parent})
-	}
-	v.mu.Lock()
-	defer v.mu.Unlock()
-	if v.moves = append(v.moves, directory); parent == vfs.Root {
-		v.folderNames = append(v.folderNames, name)
-	}
-	v.signal()
-}
 
 // DropPages implements vfs.Kernel.
 func (v *invalidator) DropPages(node vfs.Node) { v.add(notice{node: node, long: true}) }
@@ -147,8 +138,8 @@ func (v *invalidator) sendNotices(l *loop, paths *walker) {
 		case <-v.wake:
 		}
 		v.mu.Lock()
-		queue, moves, folderNames, drained, heardAt := v.queue, v.moves, v.folderNames, v.drained, v.heardAt
-		v.sending, v.moves, v.folderNames = v.queued, nil, nil
+		queue, moves, drained, heardAt := v.queue, v.moves, v.drained, v.heardAt
+		v.sending, v.moves = v.queued, nil
 		v.queue, v.queued, v.drained, v.heardAt = nil, map[notice]struct{}{}, nil, new(atomic.Uint64)
 		v.mu.Unlock()
 		// A name's notice waits out a listing in progress, which would otherwise be cached after its directory's.
@@ -175,11 +166,14 @@ func (v *invalidator) sendNotices(l *loop, paths *walker) {
 				}
 			})
 		}
-		for _, directory := range moves {
-			paths.visit(directory)
+		for _, m := range moves {
+			paths.visit(m.directory)
 		}
-		if len(folderNames) > 0 {
-			v.dropping.Go(func() { v.expireOnceMoved(folderNames, paths) })
+		if len(moves) > 0 {
+			v.dropping.Go(func() {
+				paths.await(context.Background())
+				v.endMoves(moves)
+			})
 		}
 		v.mu.Lock()
 		v.sending = nil
@@ -188,16 +182,6 @@ func (v *invalidator) sendNotices(l *loop, paths *walker) {
 			locked.after(then)
 		}
 	}
-}
-
-// expireOnceMoved lets a folder keep its old name until the kernel has moved it. A program that asked for that name
-// meanwhile would have the kernel unmount all beneath it. Names within a folder cannot wait so: a marker would pass them.
-func (v *invalidator) expireOnceMoved(folderNames []string, paths *walker) {
-	paths.await(context.Background())
-	for _, name := range folderNames {
-		v.add(notice{node: vfs.Root, name: name, mild: true})
-	}
-	v.add(notice{node: vfs.Root})
 }
 
 // sendPastReads leaves a notice behind if it waits for a read, which may be waiting
