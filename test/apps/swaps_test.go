@@ -19,6 +19,9 @@ func TestAJobDeletesOnlyWhatItHasCopiedWhereverItHasMovedThat(t *testing.T) {
 		{`tar cf $OUTSIDE/$d.tar $d`, `mv $d $d-done; rm -r $d-done`, true},
 		{`cp $d/page $OUTSIDE/$d`, `mv $d/page $d/done; rm $d/done`, true},
 		{`cp -a $d $OUTSIDE/$d`, `cp -a $d $OUTSIDE/$d-again; mv $d $d-done; rm -r $d-done`, false},
+		{`cp -a $d $d.new`, `diff -r $d $d.new | wc -l || true; mv $d $d.old; mv $d.new $d; rm -r $d.old`, true},
+		{`tail -n 1 $d/page | grep -q END || true`, `mv $d/page $d/job; gzip -k $d/job; rm $d/job`, false},
+		{`cp $d/page $OUTSIDE/$d`, `mv $d/page $d/job; gzip -k $d/job; rm $d/job`, false},
 		{`true`, `mv $d $d-done; rm -r $d-done`, false},
 		{`cp -a $d $OUTSIDE/$d`, `rm -r $d`, true}, // The shell becomes this command.
 	}
@@ -29,7 +32,7 @@ func TestAJobDeletesOnlyWhatItHasCopiedWhereverItHasMovedThat(t *testing.T) {
 		after += fmt.Sprintf("; d=d%d; %s", i, job.after)
 	}
 	bed.Sync()
-	script := shell(t, a.Path("."), "OUTSIDE="+t.TempDir()+"; "+before+"echo; read"+after)
+	script := shell(t, a.Path("."), before+"echo; read"+after)
 	goOn, err := script.StdinPipe()
 	require.NoError(t, err)
 	said, err := script.StdoutPipe()
@@ -44,7 +47,7 @@ func TestAJobDeletesOnlyWhatItHasCopiedWhereverItHasMovedThat(t *testing.T) {
 	require.NoError(t, err)
 	require.NoError(t, script.Wait())
 	bed.Sync()
-	left := sh(t, b, "grep -rh theirs . || true")
+	left := sh(t, b, "grep -rh --exclude=*.gz theirs . || true")
 	for i, job := range jobs {
 		assert.Equal(t, job.isKept, strings.Contains(left, fmt.Sprint("theirs in d", i)), job)
 	}

@@ -77,9 +77,8 @@ func (p *Program) noteReading(t Target) (counts bool) {
 	}
 	all.now, all.before = readings{reading{p, p.table.now()}, before.copied}, readings{}
 	counts = !p.info.Compares || before.behind(t) == nil
-	if p.isFilter() || p.info.Copies {
+	if p.noteCopier(t); p.isFilter() || p.info.Copies {
 		all.now.copied, all.copies = all.now.last, p.withCopy(all.copies, t, counts)
-		p.noteCopier(t)
 	} else if p.info.ShowsText && p.info.HasTerminal {
 		ends := func(old reading) bool { return old.isBehind(t) && !p.isInJobOf(old.reader) }
 		if all.copies = slices.DeleteFunc(all.copies, ends); ends(before.copied) {
@@ -157,11 +156,16 @@ func (t *Table) noteMovedAway(from Target) {
 	}
 }
 
-// noteCopier keeps the last copy of a file by each of a few batches.
+// noteCopier keeps the last copy of a file by each of a few batches, until that batch takes the file in again. A diff, or a look through a pipe, does not.
 func (p *Program) noteCopier(t Target) {
-	copiers, _ := p.table.copiers.Peek(t.File)
-	copiers = slices.DeleteFunc(copiers, func(old reading) bool { return old.reader.isInBatchOf(p) })
-	p.table.copiers.Add(t.File, append(slices.Delete(copiers, 0, max(0, len(copiers)+1-maxCopies)), reading{p, p.table.now()}))
+	copiers, had := p.table.copiers.Peek(t.File)
+	if !p.info.Copies && (!had || p.info.ShowsText || p.outlet() == piped) {
+		return
+	}
+	if copiers = slices.DeleteFunc(copiers, func(old reading) bool { return old.reader.isInBatchOf(p) }); p.info.Copies {
+		copiers = append(slices.Delete(copiers, 0, max(0, len(copiers)+1-maxCopies)), reading{p, p.table.now()})
+	}
+	p.table.copiers.Add(t.File, copiers)
 }
 
 // BeginRemoval runs before p's deletion or move of the target is judged. That brings no old text
