@@ -3,5 +3,6 @@
 - **Who found it:** a model that tested the client. The sixth release has it too.
 - **How it showed:** `cp notes ../other` of an empty file; a colleague wrote in the original; `rm notes` deleted that in silence.
 - **Cause:** empty files were never tied to their copies, since all have the same bytes.
-- **Fix:** they are tied if the names agree too.
+- **Fix:** they are tied if one program read the first and made the second, under the same name.
+- **Wrong guess:** that the name would do. A second tester ran `grep -r` over a package and touched an `__init__.py` in another folder, and `rm -r` of the package then counted as a move.
 - **Test:** `TestAMoveOfAnEmptyFileSparesWhatAColleagueWroteInIt`, and a script of `issues/moves-of-empty-files`.

@@ -85,19 +85,25 @@ func TestAMoveDeletesOnlyWhatItHasCopied(t *testing.T) {
 }
 
 func TestAMoveOfAnEmptyFileSparesWhatAColleagueWroteInIt(t *testing.T) {
-	for copied, isKept := range map[string]bool{"notes": true, "unrelated": false} {
-		t.Run(copied, func(t *testing.T) {
+	for _, c := range []struct {
+		name     string
+		byReader bool
+	}{{"notes", true}, {"unrelated", true}, {"notes", false}} {
+		t.Run(fmt.Sprint(c), func(t *testing.T) {
 			inBubble(t, func(t *testing.T, s *servers) {
 				m, colleague := s.moverOf("a1")
 				m.archiveIsOpen.Store(true)
 				m.write("notes", "")
 				settle(m.member, colleague)
 				cp := m.as(newEditor())
-				cp.write("../archive/"+copied, cp.read("notes"))
+				if cp.read("notes"); !c.byReader {
+					cp = m.as(newEditor())
+				}
+				cp.write("../archive/"+c.name, "")
 				colleague.rewrite("notes", "theirs")
 				settle(colleague, m.member)
 				m.as(newEditor()).remove("notes")
-				require.Equal(t, isKept, requireSame(m.member, colleague)["notes"] == "theirs")
+				require.Equal(t, c.name == "notes" && c.byReader, requireSame(m.member, colleague)["notes"] == "theirs")
 			})
 		})
 	}

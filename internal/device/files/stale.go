@@ -23,7 +23,7 @@ func (c *Core) noteSaveBy(program *seen.Program, e *file, saved *entry.Stored, o
 	saved.Attributes = c.locks.Unmask(program, e.view(), saved.Attributes)
 	c.intent.Save(program, e.view(), func() { c.noteSave(e, saved, op, staleParent, known) })
 	e.ByVersionControl = e.Unsent != nil && program.IsVersionControl()
-	c.moves().Saved(e.view())
+	c.moves().Saved(e.view(), program.Run())
 }
 
 // guardDeletion runs before a program takes a file away.

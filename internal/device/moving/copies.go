@@ -90,7 +90,12 @@ func (m Moves) versionOf(e tree.File) version {
 }
 
 // Saved runs before a save is queued, so that a copy leaves with what it carries.
-func (m Moves) Saved(e tree.File) { m.noteContent(e, true) }
+func (m Moves) Saved(e tree.File, run uint64) {
+	if !m.isIdle() && e.Exists() && m.versionOf(e).Size == 0 {
+		m.tieToReads(e, run)
+	}
+	m.noteContent(e, true)
+}
 
 // noteContent looks for a file's original if it has just been saved, which may have changed nothing, or has yet to leave.
 func (m Moves) noteContent(e tree.File, isSaved bool) {
@@ -98,7 +103,7 @@ func (m Moves) noteContent(e tree.File, isSaved bool) {
 		return
 	}
 	if isSaved || e.Unsent != nil || e.Draft != nil || e.AttributesUnsent || m.ops(e.Key).LastSave != 0 {
-		m.tieToReads(e)
+		m.tieToReads(e, 0)
 	}
 	m.update(e.Key, func(k tree.Key, r *record) bool {
 		r.IsRemoved = false
@@ -106,7 +111,8 @@ func (m Moves) noteContent(e tree.File, isSaved bool) {
 	})
 }
 
-func (m Moves) tieToReads(e tree.File) {
+// tieToReads takes the run that saved the file, or zero.
+func (m Moves) tieToReads(e tree.File, run uint64) {
 	saved := m.versionOf(e)
 	if saved.Sum != 0 && saved.Size > 0 {
 		m.Core.State(e.Folder).saves.note(read{version: version{Sum: saved.Sum}, file: e.ID, atNs: m.Tick()})
@@ -115,7 +121,7 @@ func (m Moves) tieToReads(e tree.File) {
 		if f == e.Folder {
 			continue
 		}
-		for _, read := range m.Core.State(f).reads.take(saved, xxh3.Hash(e.Place.Name)) {
+		for _, read := range m.Core.State(f).reads.take(saved, xxh3.Hash(e.Place.Name), run) {
 			original := m.Core.Get(f.Key(read.file))
 			r := record{Copied: read.version, Copier: read.run, BeganNs: read.atNs, IsUnsure: true, IsUnsent: true}
 			if (original.Exists() || original.GetAgreed() != nil) && m.isRecent(read.atNs) && m.isBetter(original, e, r) {

@@ -84,12 +84,15 @@ func (s *reads) latest(sum uint64) (found []read) {
 	return found
 }
 
-// take returns the reads of which a save may be the copy: those of its name, if there are any. Empty files have only their names to go by.
-func (s *reads) take(saved version, name uint64) (taken []read) {
+// take returns the reads of which a save may be the copy: those of its name, if there are any.
+// All empty files are alike, so one is a copy only of the namesake that its own run has read.
+func (s *reads) take(saved version, name, run uint64) (taken []read) {
 	for _, by := range saved.keys() {
 		for _, all := range []map[version][]read{s.older, s.newer} {
 			alike := all[by]
-			isNamesake := func(r read) bool { return r.name == name && r.mayEqual(saved) }
+			isNamesake := func(r read) bool {
+				return r.name == name && r.mayEqual(saved) && (saved.Size > 0 || run != 0 && r.run == run)
+			}
 			if i := slices.IndexFunc(alike[:min(len(alike), maxAlike+1)], isNamesake); i >= 0 {
 				alike[0], alike[i] = alike[i], alike[0]
 				alike = alike[:1]
