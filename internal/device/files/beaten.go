@@ -280,9 +280,10 @@ func (c *Core) passSaves(e, copied *file, place *wire.Place) {
 	copied.Saved.ArrivedNs = c.intent.Tick()
 	c.stamp(copied)
 	c.invalidate(copied, place)
-	c.noteSynced(e.folder, place)
-	c.keepApart(ops[0])
-	c.reassign(ops, copied.key)
+	if c.noteSynced(e.folder, place); len(ops) > 0 {
+		c.keepApart(ops[0])
+		c.reassign(ops, copied.key)
+	}
 }
 
 // keepApart stops a save from merging with an equal file that shows beside it, since what is done to either would then be done to both.

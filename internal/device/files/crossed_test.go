@@ -1,7 +1,6 @@
 package files_test
 
 import (
-	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -11,7 +10,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"vouch/internal/device/files"
-	"vouch/internal/testbed/known"
 	"vouch/internal/wire"
 )
 
@@ -52,12 +50,9 @@ func (c *medley) forgetHistory(stillOwed []string) {
 	}
 }
 
-// storedByTheCurrent leaves out the devices that are behind, for TestASaveThatLostARaceOutlastsARestoreOfItsCopy.
-func (c *medley) storedByTheCurrent() (texts []string) {
+func (c *medley) stored() (texts []string) {
 	for _, m := range c.members {
-		if m.Status().Incoming == 0 {
-			texts = append(texts, contents(m.plainTree())...)
-		}
+		texts = append(texts, contents(m.plainTree())...)
 	}
 	return texts
 }
@@ -120,7 +115,7 @@ func TestEveryFsyncedSaveOutlastsAnyMixOfFeaturesAndOrders(t *testing.T) {
 		goBack := s.backUp()
 		c.work(false)
 		if c.goOffline(); random.IntN(4) > 0 {
-			c.forgetHistory(c.storedByTheCurrent())
+			c.forgetHistory(c.stored())
 			if goBack(); random.IntN(2) == 0 {
 				s.restored++
 				s.meta.Fork(s.restored)
@@ -177,11 +172,7 @@ func TestASaveThatLostARaceOutlastsARestoreOfItsCopy(t *testing.T) {
 		a.logDelay = time.Second // It follows what it had heard before the snapshot comes.
 		a.connect()
 		a.wait()
-		var fault error
-		if !slices.Contains(append(contents(a.tree()), a.quarantined()...), "mine") {
-			fault = errors.New("the save is nowhere")
-		}
-		known.Races(t, "the save is nowhere", fault)
+		require.Contains(t, contents(a.tree()), "mine")
 	})
 }
 

@@ -100,6 +100,7 @@ func (c *Core) take(e *file, step plan.Step) bool {
 		if c.intent.IsFinishing(e.shared()) || c.awaitsSnapshot(e) {
 			return false
 		}
+		c.leaveToCopy(e)
 		c.handOver(e)
 		c.leaveCompanions(e)
 		c.lingerIfLastChance(e)
@@ -178,7 +179,10 @@ func (c *Core) relocate(e *file, place *wire.Place) {
 func (c *Core) replace(e *file) bool {
 	if e.Place == nil && (c.awaitsOriginal(e) || c.awaitsRemoval(e) || !c.hasWay(e, e.Remote.Place)) || c.intent.IsFinishing(e.shared()) {
 		return false
+	} else if c.refollowings > 0 && e.LastWhole() != nil && c.awaitsSnapshot(e) { // It was heard earlier, and the servers may have gone back since.
+		return false
 	}
+	c.leaveToCopy(e)
 	stored := &entry.Stored{Content: e.Remote.Content}
 	if e.Kind == wire.Kind_FILE {
 		stored = c.absent(nil, e.Remote.Content)
@@ -188,6 +192,20 @@ func (c *Core) replace(e *file) bool {
 	c.install(e, stored)
 	c.intent.SyncPut(e.view())
 	return true
+}
+
+// leaveToCopy runs before a file stops showing a save that lost a race. Its conflict copy keeps the bytes, as the file
+// would have had it won: the servers may have gone back since they were heard to have them.
+func (c *Core) leaveToCopy(e *file) {
+	if e.Kind != wire.Kind_FILE || e.Agreed == nil || e.Saved == nil || e.Saved.Foreign || e.Saved.Coming || e.folder.Rebuilding || len(c.queued[e.key]) > 0 {
+		return
+	}
+	copied := c.get(key{e.folder, wire.CopyID(e.Agreed.Parent, 0)})
+	if copied != nil && copied.Alive() && copied.Place == nil && !c.hasOwnChanges(copied) && copied.Kind == e.Kind &&
+		entry.SameContent(copied.Remote.Content, e.Saved.Content) && c.isFree(e.folder, copied.Remote.Place) {
+		c.passSaves(e, copied, copied.Remote.Place)
+		c.save(copied)
+	}
 }
 
 // awaitsOriginal keeps a conflict copy back while the save that became it is still

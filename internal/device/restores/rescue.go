@@ -36,7 +36,9 @@ func (c *Crossing) stakeIn(revision *wire.Revision) *stake {
 	}
 	stored := atStake(e)
 	switch {
-	case !revision.Deleted && (e.Remote != nil && SameRevision(e.Remote, revision) || entry.SameContent(stored.Content, revision.Content)):
+	case !revision.Deleted && entry.SameContent(stored.Content, revision.Content):
+		return nil
+	case !revision.Deleted && e.Remote != nil && SameRevision(e.Remote, revision) && stored.Foreign: // A save that lost a race to it may still show.
 		return nil
 	case c.core.HasOp(e.Key, tree.Op.SavesContent): // It is on its way to them.
 		return nil
