@@ -108,19 +108,27 @@ func listFolders(ctx context.Context, page func(context.Context, *wire.ListReque
 // noteCopiesOfReplaced lists in an order the files that have a content which a drop through a position ends.
 func (a *Admin) noteCopiesOfReplaced(ctx context.Context, order *wire.Order, through uint64) error {
 	var ended decisions.Contents
+	var borrowers decisions.Borrowers
 	current := map[uint64]*wire.Revision{}
 	if err := a.eachRevision(ctx, &wire.HistoryRequest{Folder: order.Folder.Id}, func(r *wire.Revision, _ []byte) {
-		if old := current[r.File]; r.Seq <= through && !bytes.Equal(old.GetContent().GetHashes(), r.Content.GetHashes()) {
-			ended.Add(old)
+		old := current[r.File]
+		if r.Seq > through || bytes.Equal(old.GetContent().GetHashes(), r.Content.GetHashes()) {
+			old = nil
 		}
+		ended.Add(old)
+		borrowers.Add(r, old)
 		current[r.File] = r
 	}); err != nil {
 		return err
 	}
 	holders, whole := a.holdersElsewhere(ctx, order.Folder.Id, &ended)
 	for _, r := range current {
-		if !r.ByAdministrator() { // That is repeated first.
+		switch {
+		case r.ByAdministrator(): // That is repeated first.
+		case ended.Source(r) != nil:
 			ended.NoteCopy(order, order.Folder.Id, r, "")
+		default:
+			order.Recalled = max(order.Recalled, borrowers.Since(r))
 		}
 	}
 	for _, h := range holders {
