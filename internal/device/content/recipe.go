@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 
 	"vouch/internal/device/quarantine"
 	"vouch/internal/device/record"
@@ -39,11 +40,41 @@ func (v *Version) recipe() recipe {
 // withRecipe takes what has just been set aside of a version. A fragment without one is still better kept than not.
 func (v *Version) withRecipe(item quarantine.Item, err error) (quarantine.Item, error) {
 	if err == nil && item.IsFragment() {
-		data, _ := json.Marshal(v.recipe()) // It has no way to fail.
-		_ = v.quarantine().KeepRecipe(item.ID, data)
+		v.KeepRecipe(item)
 	}
 	return item, err
 }
+
+// KeepRecipe stores, if it can, what the version's item in quarantine is made of.
+func (v *Version) KeepRecipe(item quarantine.Item) {
+	data, _ := json.Marshal(v.recipe()) // It has no way to fail.
+	_ = v.quarantine().KeepRecipe(item.ID, data)
+}
+
+// Aside returns a verified block from an item in quarantine that has a recipe, or nil.
+func (s *Store) Aside(item quarantine.Item, hash wire.Hash) []byte {
+	var r recipe
+	if stored, err := s.cfg.Quarantine.Recipe(item.ID); err != nil || json.Unmarshal(stored, &r) != nil || len(r) == 0 {
+		return nil
+	}
+	block := slices.Index(wire.SplitHashes(r[0].Content.GetHashes()), hash)
+	if block < 0 {
+		return nil
+	}
+	kept, err := s.cfg.Quarantine.Open(item.ID)
+	if err != nil {
+		return nil
+	}
+	defer kept.Close()
+	data := make([]byte, r[0].Content.BlockLength(block))
+	if n, _ := kept.ReadAt(data, blockStart(block)); n < len(data) || wire.Sum(data) != hash {
+		return nil
+	}
+	return data
+}
+
+// Quarantined lists the items in quarantine.
+func (s *Store) Quarantined() ([]quarantine.Item, error) { return s.cfg.Quarantine.List() }
 
 // Complete makes a fragment in quarantine a whole file, with the servers' blocks. Every byte is checked.
 func (s *Store) Complete(ctx context.Context, id string) (quarantine.Item, error) {

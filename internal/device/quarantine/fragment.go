@@ -14,7 +14,7 @@ import (
 	"vouch/internal/wire"
 )
 
-// recipeName is the file that says how to complete a fragment: a hash, and then what it is the hash of.
+// recipeName is the file that says what an item is made of, and so how to complete a fragment: a hash, and then what it is the hash of.
 const recipeName = "recipe"
 
 // OnlyChangedBlocks ends the reason of an item that has holes where its file was good.
@@ -35,7 +35,8 @@ func (s *Store) KeepRecipe(id string, recipe []byte) error {
 	return errors.Join(err, s.disk.SyncDir(path.Join(root, id)))
 }
 
-func (s *Store) readRecipe(id string) ([]byte, error) {
+// Recipe returns what KeepRecipe stored.
+func (s *Store) Recipe(id string) ([]byte, error) {
 	file, err := s.disk.OpenFile(path.Join(root, id, recipeName), os.O_RDONLY, 0)
 	if err != nil {
 		return nil, err
@@ -56,7 +57,7 @@ func (s *Store) Complete(id string, fill func(_ Item, recipe []byte, kept disk.F
 	if err != nil || !item.IsFragment() {
 		return item, err
 	}
-	recipe, err := s.readRecipe(id)
+	recipe, err := s.Recipe(id)
 	if errors.Is(err, fs.ErrNotExist) {
 		return item, nil
 	}

@@ -96,6 +96,9 @@ func (f *File) IsKept() bool { return f.kept || f.Work.Seq < f.Parting && f.Work
 // LostWork reports whether the servers lack the work, but have what it was built on.
 func (f *File) LostWork() bool { return !f.IsKept() && f.base != nil }
 
+// LacksItsBase reports whether the servers lack the work, and also the colleague's revision that it was built on, or have that only as sent again.
+func (f *File) LacksItsBase() bool { return !f.IsKept() && !f.builtOn && f.Work.BuiltOn != wire.ID{} }
+
 // MovedThere reports whether the servers have moved the file since what the work was built on.
 func (f *File) MovedThere() bool {
 	return alive(f.base) && alive(f.head) && !f.head.Place.EqualVT(f.base.Place)

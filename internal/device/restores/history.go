@@ -2,6 +2,7 @@ package restores
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"slices"
 
@@ -100,7 +101,12 @@ func NoteFork(f *tree.Folder, revision *wire.Revision) {
 
 // Lacking returns those of some blocks that the servers cannot read. The core is not locked.
 func (k *Keeper) Lacking(folder uint64, blocks []wire.Hash) ([]wire.Hash, error) {
-	reply, err := k.cfg.Remote.Heads(k.core.Context(), &wire.HeadsRequest{Folders: []uint64{folder}, Blocks: wire.JoinHashes(blocks), Reread: true})
+	return k.lacking(k.core.Context(), folder, blocks, true)
+}
+
+// lacking takes the servers' word for a block, unless they are to read it again.
+func (k *Keeper) lacking(ctx context.Context, folder uint64, blocks []wire.Hash, reread bool) ([]wire.Hash, error) {
+	reply, err := k.cfg.Remote.Heads(ctx, &wire.HeadsRequest{Folders: []uint64{folder}, Blocks: wire.JoinHashes(blocks), Reread: reread})
 	if err != nil {
 		return nil, ErrUnconfirmed
 	}

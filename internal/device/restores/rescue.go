@@ -10,6 +10,7 @@ import (
 
 	"vouch/internal/device/content"
 	"vouch/internal/device/entry"
+	"vouch/internal/device/quarantine"
 	"vouch/internal/device/safe"
 	"vouch/internal/device/tree"
 	"vouch/internal/rpc"
@@ -136,10 +137,14 @@ func (c *Crossing) keep(s *stake) (err error) {
 		}
 	})
 	if version != nil {
-		if _, err = version.SetAside(RescuedReason); isAlone && errors.Is(err, syscall.ENOSPC) {
-			if _, err = version.LinkAside(RescuedReason); err == nil {
+		var item quarantine.Item
+		if item, err = version.SetAside(RescuedReason); isAlone && errors.Is(err, syscall.ENOSPC) {
+			if item, err = version.LinkAside(RescuedReason); err == nil {
 				c.core.Locked(func() { c.core.GiveUpBody(k, uint64(version.Manifest().Body)) })
 			}
+		}
+		if err == nil && item.Size >= wire.BlockSize && !item.IsFragment() { // Its author may need to borrow some blocks.
+			version.KeepRecipe(item)
 		}
 		version.Close()
 	}

@@ -57,6 +57,7 @@ type Core interface {
 
 // Remote is the part of the servers that a Keeper asks.
 type Remote interface {
+	Block(context.Context, *wire.GetBlockRequest) (*wire.Block, error)
 	Heads(context.Context, *wire.HeadsRequest) (*wire.HeadsReply, error)
 	History(context.Context, *wire.HistoryRequest) (*wire.HistoryReply, error)
 }

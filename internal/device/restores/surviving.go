@@ -2,17 +2,19 @@ package restores
 
 import (
 	"context"
+	"iter"
 	"maps"
 	"slices"
 	"time"
 
+	"vouch/internal/clock"
 	"vouch/internal/device/entry"
 	"vouch/internal/device/resend"
 	"vouch/internal/device/tree"
 	"vouch/internal/wire"
 )
 
-// A lost save can be sent again if each of its blocks is on this disk or still on the servers. They keep
+// A lost save can be sent again if each of its blocks is on this disk, with a member, or still on the servers. They keep
 // those of a recovery, of a copy within the folder, and of a copy whose source a repeated purge destroys.
 
 // blocksPatience bounds a question about blocks, since the folder's lookups wait for its snapshot.
@@ -35,36 +37,75 @@ func (c *Crossing) survivingBlocks(files []*resend.File) map[wire.Hash]bool {
 	})
 	for hashes := range slices.Chunk(slices.Collect(maps.Keys(asked)), wire.MaxBlockBatch) {
 		ctx, cancel := context.WithTimeout(c.core.Context(), blocksPatience)
-		reply, err := c.cfg.Remote.Heads(ctx, &wire.HeadsRequest{Folders: []uint64{c.Folder.Id}, Blocks: wire.JoinHashes(hashes)})
+		lacking, err := c.lacking(ctx, c.Folder.Id, hashes, false)
 		if cancel(); err != nil {
 			break
 		}
 		for _, hash := range hashes {
 			surviving[hash] = true
 		}
-		for _, hash := range wire.SplitHashes(reply.Lacking) {
+		for _, hash := range lacking {
 			delete(surviving, hash)
 		}
 		c.cfg.Progress()
 	}
+	c.borrow(files, surviving)
 	return surviving
 }
 
-// hasChanges reports whether each block in which a file differs from a base is on the servers or on this disk.
-func (c *Crossing) hasChanges(e tree.File, base *wire.Content, onServers map[wire.Hash]bool) bool {
-	if !e.Saved.Partial {
-		return true
+// borrow adds the blocks that an edit of a file on demand never had, since a colleague's lost save made them, if some member has them.
+// One block stands for a file, whose upload fetches the rest. Members are given a while to connect. The core is not locked.
+func (c *Crossing) borrow(files []*resend.File, surviving map[wire.Hash]bool) {
+	var edits [][]wire.Hash
+	tree.InChunks(c.core, files, func(file *resend.File) {
+		e := c.core.Get(c.Folder.Key(file.ID))
+		if e.GetSaved().GetPartial() && file.Work.Wrote(e.Saved.Content) && file.LacksItsBase() && c.cfg.Store.BytesOnDisk(e.Saved.Body) > 0 {
+			if absent := slices.Collect(c.absentChanges(e, file.Base(), surviving)); len(absent) > 0 {
+				edits = append(edits, absent)
+			}
+		}
+	})
+	for began := time.Now(); len(edits) > 0 && time.Since(began) < blocksPatience; {
+		ctx, cancel := context.WithTimeout(c.core.Context(), blocksPatience)
+		_, err := c.cfg.Remote.Block(ctx, &wire.GetBlockRequest{Folder: c.Folder.Id, Hash: edits[0][0][:]})
+		if cancel(); err == nil {
+			for _, hash := range edits[0] {
+				surviving[hash] = true
+			}
+			edits, began = edits[1:], time.Now()
+			c.cfg.Progress()
+		} else if edits = append(edits[1:], edits[0]); !clock.Sleep(c.core.Context(), retryDelay/time.Duration(len(edits))) {
+			return
+		}
 	}
-	version, err := c.core.Open(e.Key)
-	if err != nil {
+}
+
+// hasChanges reports whether each block in which a file differs from a base can be had from the servers or on this disk.
+func (c *Crossing) hasChanges(e tree.File, base *wire.Content, onServers map[wire.Hash]bool) bool {
+	for range c.absentChanges(e, base, onServers) {
 		return false
 	}
-	defer version.Close()
-	return !slices.ContainsFunc(entry.ChangedBlocks(base, e.Saved.Content), func(block uint32) bool {
-		if onServers[e.Saved.Content.BlockHash(int(block))] {
-			return false
+	return true
+}
+
+// absentChanges yields those that cannot.
+func (c *Crossing) absentChanges(e tree.File, base *wire.Content, onServers map[wire.Hash]bool) iter.Seq[wire.Hash] {
+	return func(yield func(wire.Hash) bool) {
+		if !e.Saved.Partial {
+			return
 		}
-		_, err := version.ReadAt(c.core.LocalContext(), make([]byte, 1), int64(block)*wire.BlockSize)
-		return err != nil
-	})
+		version, err := c.core.Open(e.Key)
+		if err != nil {
+			yield(wire.Hash{}) // No block has that hash, and nothing of this file can be sent.
+			return
+		}
+		defer version.Close()
+		for _, block := range entry.ChangedBlocks(base, e.Saved.Content) {
+			if hash := e.Saved.Content.BlockHash(int(block)); !onServers[hash] {
+				if _, err := version.ReadAt(c.core.LocalContext(), make([]byte, 1), int64(block)*wire.BlockSize); err != nil && !yield(hash) {
+					return
+				}
+			}
+		}
+	}
 }

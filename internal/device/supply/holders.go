@@ -2,9 +2,11 @@ package supply
 
 import (
 	"encoding/binary"
+	"strings"
 
 	"vouch/internal/device/content"
 	"vouch/internal/device/entry"
+	"vouch/internal/device/restores"
 	"vouch/internal/device/tree"
 	"vouch/internal/wire"
 )
@@ -88,8 +90,27 @@ func (l Lender) LocalBlock(folder uint64, hash wire.Hash) ([]byte, bool) {
 		s.core.Each(f, consider) // Only large blocks are listed, and this is rare.
 	}
 	if version == nil {
-		return nil, false
+		return s.rescuedBlock(folder, hash)
 	}
 	defer version.Close()
 	return s.readBlock(version, hash)
+}
+
+// rescuedBlock looks in what was set aside because the servers had lost it. Its author may have kept only the blocks that it changed.
+func (s *Supply) rescuedBlock(folder uint64, hash wire.Hash) ([]byte, bool) {
+	if last := s.lastLent.Load(); last != nil && last.Folder == folder {
+		if data := s.Store.Aside(*last, hash); data != nil {
+			return data, true
+		}
+	}
+	items, _ := s.Store.Quarantined() // What cannot be listed cannot be lent.
+	for _, item := range items {
+		if item.Folder != folder || !strings.HasPrefix(item.Reason, restores.RescuedReason) {
+			continue
+		} else if data := s.Store.Aside(item, hash); data != nil {
+			s.lastLent.Store(&item)
+			return data, true
+		}
+	}
+	return nil, false
 }

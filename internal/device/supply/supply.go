@@ -7,11 +7,13 @@ package supply
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"vouch/internal/device/content"
 	"vouch/internal/device/fetch"
 	"vouch/internal/device/index"
+	"vouch/internal/device/quarantine"
 	"vouch/internal/device/search"
 	"vouch/internal/device/space"
 	"vouch/internal/device/tree"
@@ -48,8 +50,9 @@ type Supply struct {
 	holders tree.Table
 	Local
 
-	rebuilding sync.Map           // By folder's id, for use without the core's lock.
-	replaced   []*content.Version // Content that a download may still want.
+	rebuilding sync.Map                        // By folder's id, for use without the core's lock.
+	replaced   []*content.Version              // Content that a download may still want.
+	lastLent   atomic.Pointer[quarantine.Item] // Its other blocks are probably wanted next.
 	prefetches fetch.Prefetcher[*content.Stage]
 }
 
