@@ -309,6 +309,7 @@ func (m Moves) Acknowledged(o tree.Op) {
 // Purge runs as an administrator's order takes a file. If that was a copy, its original does not come back.
 func (m Moves) Purge(k tree.Key) {
 	m.update(k, func(_ tree.Key, r *record) bool { return r.Link.ArrivedNs == 0 && !r.Link.IsResumed })
+	m.wake(k)
 }
 
 // follow keeps the records of a copy in step with it.
