@@ -137,16 +137,25 @@ func (h History) Has(record *wire.Order) (bool, error) {
 }
 
 // Lacks reports whether a history may lack what an order did, and how far the order reaches in it.
-// logged says whether the cluster still has a record.
+// logged says whether the cluster still has a record. A repeat that found less than this history has does not count.
 func (h History) Lacks(o *Order, logged func(*wire.Decision) bool) (lacks bool, through uint64, _ error) {
+	var has bool
+	var done, retained uint64
 	for _, d := range o.Records {
 		shared, err := h.Shares(d.Order)
-		end, kept := d.Order.End.GetSeq(), !h.Parts(d.Order) && logged(d)
-		// All that a rewind does is in the folder's log. Other orders end in a command that only a later revision proves.
-		if err != nil || shared >= end && (kept || d.Order.Rewind != nil && end > 0) || shared > end && h.Parts(d.Order) {
+		if err != nil {
 			return false, 0, err
 		}
-		through = max(through, min(shared, d.Order.Through))
+		end, kept, reach := d.Order.End.GetSeq(), !h.Parts(d.Order) && logged(d), min(shared, d.Order.Through)
+		// All that a rewind does is in the folder's log. Other orders end in a command that only a later revision proves.
+		if shared >= end && (kept || d.Order.Rewind != nil && end > 0) || shared > end && h.Parts(d.Order) {
+			has, done = true, max(done, reach)
+		} else if through = max(through, reach); reach > h.Expired.GetSeq() { // What has expired only passes for shared.
+			retained = max(retained, reach)
+		}
+	}
+	if has && done >= retained {
+		return false, 0, nil
 	}
 	return true, through, nil
 }
