@@ -27,10 +27,16 @@ func (w Work) Rewound(before, r *wire.Revision) Work {
 
 // repeatsRewind reports an administrator's revision that leaves the file as a lost one did.
 func (f *File) repeatsRewind(r *wire.Revision) bool {
-	if f.Parting == 0 || f.Rewound.Seq < f.Parting || f.Rewound.Deleted || !r.ByAdministrator() || r.Deleted || f.base == nil {
+	lost := f.Rewound
+	switch {
+	case lost.Seq < max(f.Parting, 1) || lost.Deleted || !r.ByAdministrator() || r.Deleted:
 		return false
+	case (f.Parting == 0 || f.base == nil) && (!r.IsOfRepeatedOrder() || r.SavedNs > lost.TimeNs):
+		return false // After a rollback, or a drop of history, only the revision itself says what it is.
+	case f.base == nil:
+		return (lost.Content == 0 || lost.Content == contentSum(r)) && (lost.Place == 0 || lost.Took(r.Place))
 	}
-	return (contentSum(r) == f.Rewound.Content || contentSum(r) == contentSum(f.base)) && (f.Rewound.Took(r.Place) || r.Place.EqualVT(f.base.Place))
+	return (contentSum(r) == lost.Content || contentSum(r) == contentSum(f.base)) && (lost.Took(r.Place) || r.Place.EqualVT(f.base.Place))
 }
 
 // asRewound returns a file whose work ends with what an administrator went back to, where the servers have lost
