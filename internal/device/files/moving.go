@@ -87,6 +87,11 @@ func (v forMoves) Release(k tree.Key, fate moving.Fate) {
 	v.c.outbox.Offer(o)
 }
 
+func (v forMoves) DeleteThere(e tree.File) {
+	request := &wire.Op{Id: v.c.newOpID(), Verb: wire.Op_DELETE, File: e.ID, Parent: e.Remote.Id, Kind: e.Kind, Place: e.Remote.Place, Moved: !e.IsDir()}
+	v.c.push(ownFolder(e.Folder), &entry.Queued{Op: request, Entry: v.c.newID()}, 0)
+}
+
 func (v forMoves) Abandon(k tree.Key) {
 	e := v.file(k)
 	e.Agreed, e.Saved, e.Unsent, e.AttributesUnsent = nil, nil, nil, false

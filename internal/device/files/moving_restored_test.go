@@ -2,7 +2,6 @@ package files_test
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"testing"
 	"time"
@@ -10,7 +9,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"vouch/internal/meta/folder"
-	"vouch/internal/testbed/known"
 	"vouch/internal/wire"
 )
 
@@ -27,11 +25,33 @@ func TestARestoreThatLacksAMovesFolderKeepsTheOriginal(t *testing.T) {
 		m.disconnect()
 		m.connectToBoth(wire.Permission_WRITE)
 		time.Sleep(time.Minute)
-		var fault error
-		if len(colleague.tree()) > 0 {
-			fault = errors.New("it is in both folders")
-		}
-		known.Fails(t, "in both folders", fault)
+		require.Empty(t, colleague.tree())
+		require.Empty(t, m.tree())
+		require.Equal(t, "1", m.read("../archive/job/a1"))
+		require.NoError(t, m.Audit())
+	})
+}
+
+func TestAnOriginalThatARestoreKeptStaysIfItHasBeenUsedSince(t *testing.T) {
+	inBubble(t, func(t *testing.T, s *servers) {
+		m, colleague := s.moverOf("a1", "b2", "c3", "d4", "e5")
+		m.moveAndRestore(colleague, func() {
+			_, err := m.Evict("archive/job/e5", nil)
+			require.NoError(t, err)
+		})
+		m.connect()
+		colleague.connect()
+		time.Sleep(time.Minute)
+		m.disconnect()
+		m.kill()
+		m.start()
+		colleague.write("job/a1", "edited")
+		colleague.rename("job/b2", "job/renamed")
+		m.write("job/c3", "edited here")
+		time.Sleep(time.Minute)
+		m.connectToBoth(wire.Permission_WRITE)
+		time.Sleep(time.Minute)
+		require.Equal(t, tree{"job": "/", "job/a1": "edited", "job/renamed": "2", "job/c3": "edited here", "job/e5": "5"}, colleague.tree())
 	})
 }
 

@@ -297,7 +297,11 @@ func (m Moves) Acknowledged(o tree.Op) {
 	if o.Op.Verb != wire.Op_CREATE && o.Op.Verb != wire.Op_WRITE {
 		return
 	}
-	m.update(o.Key(), func(_ tree.Key, r *record) bool {
+	m.update(o.Key(), func(original tree.Key, r *record) bool {
+		if f := m.Core.State(original.Folder); r.KeptAs != (wire.ID{}) {
+			f.kept = append(f.kept, original)
+			m.Core.WantReview()
+		}
 		isPlaceholder := o.Op.Content.GetSize() == 0 && r.Copied.Size > 0 && r.Link.ArrivedNs == 0 && !r.Link.IsResumed
 		if (o.Position > r.After || r.IsEnded) && !isPlaceholder {
 			r.Link.ArrivedNs, r.IsUnsent, r.LastSum = cmp.Or(r.Link.ArrivedNs, m.Tick()), false, sumOf(o.Op.Content)

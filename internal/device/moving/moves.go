@@ -4,7 +4,9 @@ import (
 	"bytes"
 	"cmp"
 	"iter"
+	"maps"
 	"math"
+	"slices"
 
 	"vouch/internal/device/entry"
 	"vouch/internal/device/index"
@@ -55,6 +57,8 @@ type Core interface {
 	SendAgain(tree.Key)
 	// Release sends a parked deletion.
 	Release(tree.Key, Fate)
+	// DeleteThere has the servers delete an entry's revision, as a colleague might. It then goes here too.
+	DeleteThere(tree.File)
 	// TakeBack has a folder's parked deletions wait outside its queue again.
 	TakeBack(*tree.Folder)
 	// Abandon forgets a deletion that has no op, so that the entry comes back.
@@ -69,6 +73,7 @@ type Folder struct {
 	lastCopy     lastCopy
 	waiters      map[uint64][]tree.Key // The deletions that wait for each copy here.
 	parked       []tree.Key            // Those of them that may hold up their own folders.
+	kept         []tree.Key            // Originals that a restore had brought back, and whose copies have arrived after all.
 	wasInDoubt   bool                  // When one of those was parked.
 	isBlocked    bool                  // One of its own is parked, and would stay so.
 }
@@ -258,6 +263,9 @@ func (m Moves) unpark(e tree.File, position uint64) {
 		if m.forget(e.Key); fate == Arrived && !e.IsDir() || r.IsUncopied {
 			r.Link.ArrivedNs, r.IsEnded = m.Tick(), true
 			m.put(m.Idle, e.Key, r)
+		} else if to := m.keyOf(r).Folder; r.Link.IsResumed && to != nil && !to.Member && e.Alive() { // It may be granted again.
+			r.KeptAs, r.IsEnded = wire.ID(e.Remote.Id), true
+			m.put(m.Idle, e.Key, r)
 		}
 		m.Core.Release(e.Key, fate)
 		return
@@ -282,6 +290,30 @@ func (m Moves) Review() {
 			f.isBlocked = false
 			m.Core.TakeBack(folder)
 		}
+		m.endKept(f.kept)
+		f.kept = nil
+	}
+}
+
+// endKept deletes those of some originals that nobody has touched since they came back, and the directories that went with them.
+func (m Moves) endKept(originals []tree.Key) {
+	above := map[tree.Key]int{} // By the length of its path.
+	for _, k := range originals {
+		r, _ := m.in(m.Idle, k)
+		e := m.Core.Get(k)
+		if !e.Exists() || !bytes.Equal(e.Remote.GetId(), r.KeptAs[:]) || !e.InAgreement() || e.Draft != nil || e.Unsent != nil || m.Core.IsQueued(k) ||
+			!m.stillHasCopy(r) || m.Core.IsStopped(k.Folder) {
+			continue
+		}
+		r.KeptAs = wire.ID{}
+		m.put(m.Idle, k, r)
+		m.Core.DeleteThere(e)
+		for e = tree.Parent(m.Core, e); e.Exists() && e.Alive() && m.Core.WasDeletedHere(e.Key); e = tree.Parent(m.Core, e) {
+			above[e.Key] = len(m.Core.Path(e))
+		}
+	}
+	for _, k := range slices.SortedFunc(maps.Keys(above), func(a, b tree.Key) int { return cmp.Compare(above[b], above[a]) }) {
+		m.Core.DeleteThere(m.Core.Get(k)) // The servers keep one that is not empty.
 	}
 }
 
