@@ -139,6 +139,8 @@ func (c *Core) drop(o *op) {
 	}
 	if e := c.get(o.key()); e != nil {
 		c.save(e)
+	} else {
+		c.moves().Wake(o.key().shared())
 	}
 	if rest := c.queued[o.key()]; len(rest) > 0 {
 		c.passTurn(o, rest[0])

@@ -270,7 +270,7 @@ func (m Moves) Pass(from tree.Key, to uint64) {
 		r.Former, r.Link.Copy = from.ID, to
 		return true
 	})
-	m.wake(from)
+	m.Wake(from)
 }
 
 // passOn runs as an entry that has been copied is deleted. If it is itself a copy that has not arrived, its originals wait for the next.
@@ -313,7 +313,7 @@ func (m Moves) Acknowledged(o tree.Op) {
 // Purge runs as an administrator's order takes a file. If that was a copy, its original does not come back.
 func (m Moves) Purge(k tree.Key) {
 	m.update(k, func(_ tree.Key, r *record) bool { return r.Link.ArrivedNs == 0 && !r.Link.IsResumed })
-	m.wake(k)
+	m.Wake(k)
 }
 
 // follow keeps the records of a copy in step with it.

@@ -214,7 +214,7 @@ func (m Moves) Changed(e tree.File) {
 	m.upgrade()
 	m.noteContent(e, false) // Its draft may have been held, or its hashes found.
 	m.follow(e)
-	m.wake(e.Key)
+	m.Wake(e.Key)
 	switch {
 	case ops.IsParked:
 		m.unpark(e, ops.Last)
@@ -246,7 +246,8 @@ func (m Moves) KeepDirectory(k tree.Key) {
 	}
 }
 
-func (m Moves) wake(copied tree.Key) {
+// Wake revisits the deletions that wait for a copy.
+func (m Moves) Wake(copied tree.Key) {
 	f := m.Core.State(copied.Folder)
 	for _, k := range f.waiters[copied.ID] {
 		m.Core.Revisit(k)
