@@ -173,7 +173,7 @@ func (f *File) decide() change {
 	rewritten := !shared || f.Work.WroteSeq > f.base.Seq && !f.isRegained(f.base)
 	switch {
 	case f.Last.Kind == wire.Kind_DIRECTORY:
-		c.creates = wrote && f.head == f.base && !alive(f.head)
+		c.creates = wrote && !alive(f.head) && (f.head == f.base || f.head != nil && f.head.IsOfRepeatedOrder() && f.head.SavedNs < f.Work.TimeNs)
 	case wrote && f.HasBytes && rewritten:
 		c.creates, c.writes = f.head == nil, f.head != nil
 	default:

@@ -1,0 +1,30 @@
+#!/usr/bin/env python3
+"""An administrator's rewind deletes an empty directory, and a member brings it back with `vouch restore`. A restore repeats only the first.
+
+CONTROL=1: the member makes it again with mkdir."""
+from rblib import *
+
+
+def story(w):
+    c = Cluster(w, "cluster").start()
+    c.must("folder", "create", "shared")
+    ana = c.device("ana")
+    before = moment()
+    ana.sh("mkdir shared/renders")
+    settle(ana)
+    c.back_up()
+    need(Console(c).rewind("shared", before), "the rewind was not made")
+    settle(ana)
+    if CONTROL:
+        ana.sh("mkdir shared/renders")
+    else:
+        need(ana.cmd("restore", ana.shared + "/renders").returncode == 0, "it was not brought back")
+    settle(ana)
+    need(ana.tree() == {"renders": "dir"}, "it is not back")
+    c = c.successor().load().open()
+    settle(ana, ana)
+    got = c.device("cleo").tree()
+    return got == {"renders": "dir"}, f"the folder has {got}, and Ana's status begins {ana.cmd('status').stdout.splitlines()[0]!r}"
+
+
+main(story)
