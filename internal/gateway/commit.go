@@ -6,9 +6,9 @@ import (
 	"slices"
 	"time"
 
-	"vouch/internal/gateway/journey"
 	"vouch/internal/gateway/series"
 	"vouch/internal/rpc"
+	"vouch/internal/rpc/journey"
 	"vouch/internal/wire"
 )
 
@@ -102,9 +102,10 @@ func (s *Server) commitInTurn(ctx context.Context, c *session, turn *series.Memb
 		if len(missing) == 0 {
 			answer, err = turn.Propose(ctx, &wire.ShardCommit{
 				Folder: folder, Device: d.peer.Name, Ops: request.Ops, Epoch: epoch, Unstamped: wire.JoinHashes(e.inherited),
-				SentNs: journey.Now(request.SentNs, time.Since(left)), Ticket: request.Ticket,
+				SentNs: request.SentNs, Ticket: request.Ticket,
 			}, func(ctx context.Context, commit *wire.ShardCommit) (*wire.ShardCommitReply, error) {
 				proposed := time.Now()
+				commit.SentNs = max(commit.SentNs, journey.Now(request.SentNs, proposed.Sub(left))) // It may have waited for its turn.
 				defer func() {
 					proposedIn = time.Since(proposed)
 					s.metrics.waited("shard", proposedIn)

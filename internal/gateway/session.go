@@ -10,11 +10,11 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
-	"vouch/internal/gateway/journey"
 	"vouch/internal/gateway/tracker"
 	"vouch/internal/gateway/untold"
 	"vouch/internal/identity"
 	"vouch/internal/rpc"
+	"vouch/internal/rpc/journey"
 	"vouch/internal/wire"
 )
 

@@ -10,6 +10,7 @@ import (
 	"vouch/internal/meta/folder"
 	"vouch/internal/meta/replica"
 	"vouch/internal/rpc"
+	"vouch/internal/rpc/journey"
 	"vouch/internal/stack"
 	"vouch/internal/wire"
 )
@@ -24,6 +25,7 @@ var errUnlogged = rpc.Errorf(rpc.Invalid, "this vouch is too old, and a restore 
 type commitCall struct {
 	*wire.CommitBatch
 	conn   *rpc.Conn
+	left   time.Time
 	came   time.Time
 	answer func(*wire.CommitBatchReply, error)
 }
@@ -43,7 +45,7 @@ func (s *Server) commit(conn *rpc.Conn, batch *wire.CommitBatch, answer func(*wi
 		answer(nil, refusal)
 		return
 	}
-	s.rounds.join(commitCall{batch, conn, time.Now(), answer}, batch.SizeVT())
+	s.rounds.join(commitCall{batch, conn, conn.Left(time.Duration(batch.ConnectedNs)), time.Now(), answer}, batch.SizeVT())
 }
 
 // submit proposes a round, as one command for each shard. It calls ended as each is answered.
@@ -78,6 +80,9 @@ func (s *Server) compose(command *wire.ShardCommand, calls []commitCall) []byte 
 	s.stamp(shard, command)
 	command.TimeNs = s.commitTime().UnixNano()
 	for _, call := range calls {
+		for _, commit := range call.Commits {
+			commit.SentNs = journey.Now(commit.SentNs, time.Since(call.left))
+		}
 		command.Commits = append(command.Commits, call.Commits...)
 	}
 	if m := s.shard(shard); m != nil {

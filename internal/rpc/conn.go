@@ -11,6 +11,7 @@ import (
 
 	"vouch/internal/identity"
 	"vouch/internal/quiet"
+	"vouch/internal/rpc/journey"
 )
 
 // Conn is one connection. Either end may call and push. An idle one costs a
@@ -26,6 +27,8 @@ type Conn struct {
 	mustRenew   bool // The peer may do nothing else.
 	mux         *Mux
 	handshake   time.Duration
+	opened      time.Time
+	journeys    journey.Timer
 	ctx         context.Context
 	cancel      context.CancelCauseFunc
 	received    atomic.Int64
@@ -63,7 +66,7 @@ func handshake(ctx context.Context, secured *tls.Conn, credentials *identity.Cre
 	if mux == nil {
 		mux = &Mux{}
 	}
-	c := &Conn{socket: secured.NetConn().(*socket), tls: secured, peer: peer, credentials: credentials, mux: mux, handshake: time.Since(began)}
+	c := &Conn{socket: secured.NetConn().(*socket), tls: secured, peer: peer, credentials: credentials, mux: mux, handshake: time.Since(began), opened: time.Now()}
 	c.socket.midFrame.Store(false)
 	c.socket.gathering = true
 	c.ctx, c.cancel = context.WithCancelCause(context.Background())
@@ -98,6 +101,12 @@ func (c *Conn) Context() context.Context { return c.ctx }
 
 // Connect implements Caller.
 func (c *Conn) Connect(context.Context) (*Conn, error) { return c, context.Cause(c.ctx) }
+
+// Age is how long it has been open, by a steady clock.
+func (c *Conn) Age() time.Duration { return time.Since(c.opened) }
+
+// Left returns when a request that has just come left the peer, given the Age that it had there.
+func (c *Conn) Left(age time.Duration) time.Time { return c.opened.Add(c.journeys.Left(age, c.Age())) }
 
 // Close ends the connection at once, dropping what is queued. It never blocks.
 func (c *Conn) Close() { c.fail(net.ErrClosed) }

@@ -708,6 +708,7 @@ type CommitBatch struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
 	Commits       []*ShardCommit         `protobuf:"bytes,2,rep,name=commits,proto3" json:"commits,omitempty"`
+	ConnectedNs   int64                  `protobuf:"varint,3,opt,name=connected_ns,json=connectedNs,proto3" json:"connected_ns,omitempty"` // The age of its connection as it left, or zero.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -754,6 +755,13 @@ func (x *CommitBatch) GetCommits() []*ShardCommit {
 		return x.Commits
 	}
 	return nil
+}
+
+func (x *CommitBatch) GetConnectedNs() int64 {
+	if x != nil {
+		return x.ConnectedNs
+	}
+	return 0
 }
 
 type CommitBatchReply struct {
@@ -1334,10 +1342,11 @@ const file_shard_proto_rawDesc = "" +
 	"\x06folder\x18\x01 \x01(\x04R\x06folder\x12-\n" +
 	"\trevisions\x18\x02 \x03(\v2\x0f.vouch.RevisionR\trevisions\x12%\n" +
 	"\x05locks\x18< \x01(\v2\x0f.vouch.LockNewsR\x05locks\x12'\n" +
-	"\x0fversion_control\x18P \x01(\bR\x0eversionControl\"Q\n" +
+	"\x0fversion_control\x18P \x01(\bR\x0eversionControl\"t\n" +
 	"\vCommitBatch\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12,\n" +
-	"\acommits\x18\x02 \x03(\v2\x12.vouch.ShardCommitR\acommits\"m\n" +
+	"\acommits\x18\x02 \x03(\v2\x12.vouch.ShardCommitR\acommits\x12!\n" +
+	"\fconnected_ns\x18\x03 \x01(\x03R\vconnectedNs\"m\n" +
 	"\x10CommitBatchReply\x121\n" +
 	"\areplies\x18\x01 \x03(\v2\x17.vouch.ShardCommitReplyR\areplies\x12&\n" +
 	"\x04mark\x18\x02 \x01(\v2\x12.vouch.HistoryMarkR\x04mark\"$\n" +

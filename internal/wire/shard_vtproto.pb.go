@@ -267,6 +267,7 @@ func (m *CommitBatch) CloneVT() *CommitBatch {
 	}
 	r := new(CommitBatch)
 	r.Shard = m.Shard
+	r.ConnectedNs = m.ConnectedNs
 	if rhs := m.Commits; rhs != nil {
 		tmpContainer := make([]*ShardCommit, len(rhs))
 		for k, v := range rhs {
@@ -873,6 +874,9 @@ func (this *CommitBatch) EqualVT(that *CommitBatch) bool {
 				return false
 			}
 		}
+	}
+	if this.ConnectedNs != that.ConnectedNs {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1823,6 +1827,11 @@ func (m *CommitBatch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ConnectedNs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ConnectedNs))
+		i--
+		dAtA[i] = 0x18
+	}
 	if len(m.Commits) > 0 {
 		for iNdEx := len(m.Commits) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Commits[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -2562,6 +2571,9 @@ func (m *CommitBatch) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.ConnectedNs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ConnectedNs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4465,6 +4477,25 @@ func (m *CommitBatch) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ConnectedNs", wireType)
+			}
+			m.ConnectedNs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ConnectedNs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7288,6 +7319,25 @@ func (m *CommitBatch) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ConnectedNs", wireType)
+			}
+			m.ConnectedNs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ConnectedNs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -3,8 +3,10 @@ package metaclient
 import (
 	"context"
 	"sync"
+	"time"
 
 	"vouch/internal/rpc"
+	"vouch/internal/rpc/journey"
 	"vouch/internal/stack"
 	"vouch/internal/wire"
 )
@@ -23,8 +25,14 @@ type batcher struct {
 	open *batch
 }
 
+// offer is a commit, with the moment at which its device's clock read SentNs.
+type offer struct {
+	commit *wire.ShardCommit
+	at     time.Time
+}
+
 type batch struct {
-	request wire.CommitBatch
+	offers  []offer
 	bytes   int
 	waiting int
 	abandon context.CancelFunc
@@ -44,7 +52,7 @@ func (c *Client) Commit(ctx context.Context, commit *wire.ShardCommit) (*wire.Sh
 	g := c.group(wire.ShardOf(commit.Folder))
 	if g.batcher.takeSlot() {
 		defer func() { <-g.batcher.slots }()
-		reply, err := call(ctx, c, g.id, quick, wire.MetaCommit, &wire.CommitBatch{Shard: g.id, Commits: []*wire.ShardCommit{commit}})
+		reply, err := c.propose(ctx, g, []offer{{commit, time.Now()}})
 		if err != nil {
 			return nil, err
 		}
@@ -62,6 +70,23 @@ func (c *Client) Commit(ctx context.Context, commit *wire.ShardCommit) (*wire.Sh
 		g.batcher.leave(b)
 		return nil, g.giveUp(ctx, nil)
 	}
+}
+
+// propose adds to each try the time that its commits have waited, since a shard dates a save by its age.
+func (c *Client) propose(ctx context.Context, g *group, offers []offer) (reply *wire.CommitBatchReply, err error) {
+	err = c.onLeader(ctx, g.id, quick, func(ctx context.Context, leader *rpc.Conn, _ *time.Timer) error {
+		request := &wire.CommitBatch{Shard: g.id, Commits: make([]*wire.ShardCommit, len(offers)), ConnectedNs: int64(leader.Age())}
+		for i, o := range offers {
+			request.Commits[i] = o.commit
+			if now := journey.Now(o.commit.SentNs, time.Since(o.at)); now != o.commit.SentNs {
+				request.Commits[i] = o.commit.CloneVT()
+				request.Commits[i].SentNs = now
+			}
+		}
+		reply, err = wire.MetaCommit.Do(ctx, leader, request)
+		return err
+	})
+	return reply, err
 }
 
 // takeSlot lets a commit leave alone, unless another is under way and more may follow.
@@ -84,14 +109,14 @@ func (c *Client) join(g *group, commit *wire.ShardCommit) (*batch, int) {
 	b := g.batcher.open
 	if b == nil || b.waiting == 0 || b.bytes+size > batchBytes {
 		ctx, abandon := context.WithCancel(context.Background())
-		b = &batch{request: wire.CommitBatch{Shard: g.id}, abandon: abandon, done: make(chan struct{})}
+		b = &batch{abandon: abandon, done: make(chan struct{})}
 		g.batcher.open = b
 		go c.send(ctx, g, b)
 	}
-	b.request.Commits = append(b.request.Commits, commit)
+	b.offers = append(b.offers, offer{commit, time.Now()})
 	b.bytes += size
 	b.waiting++
-	return b, len(b.request.Commits) - 1
+	return b, len(b.offers) - 1
 }
 
 func (q *batcher) leave(b *batch) {
@@ -116,7 +141,7 @@ func (c *Client) send(ctx context.Context, g *group, b *batch) {
 		g.batcher.open = nil
 	}
 	g.batcher.mu.Unlock()
-	b.reply, b.err = call(ctx, c, g.id, quick, wire.MetaCommit, &b.request)
+	b.reply, b.err = c.propose(ctx, g, b.offers)
 	g.see(b.reply.GetMark())
 	close(b.done)
 }
