@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"path/filepath"
+	"slices"
 	"strings"
 	"time"
 
@@ -75,6 +76,7 @@ under the path, or all in the folder once nothing there is braked. The brake is 
 	}
 	undo := cmd.Flags().Bool("undo", false, "also undo what got past the brake, without asking")
 	tags, stopped := ifFlag(cmd), false
+	var named []target
 	discard := eachTree(func(cmd *cobra.Command, at target) error {
 		if tags() != nil && !*undo {
 			_, err := ask(cmd, at.state, device.CallDiscardIf, report.Named{Path: at.path, If: tags()})
@@ -84,6 +86,7 @@ under the path, or all in the folder once nothing there is braked. The brake is 
 			return err
 		}
 		decision, err := ask(cmd, at.state, device.CallDiscard, at.path)
+		named = append(named, at)
 		if decision.Discarded > 0 {
 			tell(cmd, "Discarded the waiting changes to %s. What they saved is in quarantine.", count(decision.Discarded, "file"))
 		}
@@ -106,12 +109,29 @@ under the path, or all in the folder once nothing there is braked. The brake is 
 		return errors.Join(offerUndo(cmd, at, decision, *undo), tellEarlier(cmd, at, decision, *undo), tellElsewhere(cmd, at, decision, *undo))
 	})
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		if err := discard(cmd, args); err != nil || stopped || !*undo {
+		if err := discard(cmd, args); err != nil || !*undo {
 			return err
+		} else if stopped {
+			return stopsElsewhere(cmd, named)
 		}
 		return errors.New("nothing was undone, since the brake was not on: see `vouch rewind`")
 	}
 	return cmd
+}
+
+// stopsElsewhere fails if the device is stopped in another folder than those named, where its harm still stands.
+func stopsElsewhere(cmd *cobra.Command, named []target) (left error) {
+	status, err := ask(cmd, named[0].state, device.CallStatus, false)
+	if err != nil {
+		return err
+	}
+	for _, problem := range status.Problems {
+		isNamed := func(at target) bool { return strings.HasPrefix(at.path+"/", problem.Path+"/") }
+		if problem.Kind == report.Braked && !slices.ContainsFunc(named, isNamed) {
+			left = errors.Join(left, fmt.Errorf("this device is stopped in %q too, where nothing was undone: discard or approve that as well", problem.Path))
+		}
+	}
+	return left
 }
 
 // rewindLine is the command that undoes what the device has done at a path from a time on.
