@@ -25,7 +25,7 @@ func (m *MovesOut) Add(r *wire.Revision, path []byte) {
 		m.current, m.moves = map[uint64]*wire.Revision{}, map[uint64]moveOut{}
 	}
 	delete(m.moves, r.File)
-	if old := m.current[r.File]; r.Moved && r.TimeNs >= m.SinceNs && old != nil {
+	if old := m.current[r.File]; r.Moved && r.Deleted && r.TimeNs >= m.SinceNs && old != nil {
 		m.moves[r.File] = moveOut{Replacement{old, r}, path}
 	}
 	m.current[r.File] = r

@@ -447,7 +447,7 @@ type Revision struct {
 	Doubt         *Doubt                 `protobuf:"bytes,51,opt,name=doubt,proto3" json:"doubt,omitempty"`
 	Purge         *Purge                 `protobuf:"bytes,110,opt,name=purge,proto3" json:"purge,omitempty"`  // Set on all that is left of a purged file, which is deletions. Only the last has more than its id.
 	Lost          *Lost                  `protobuf:"bytes,190,opt,name=lost,proto3" json:"lost,omitempty"`    // As in its op.
-	Moved         bool                   `protobuf:"varint,210,opt,name=moved,proto3" json:"moved,omitempty"` // As in its op.
+	Moved         bool                   `protobuf:"varint,210,opt,name=moved,proto3" json:"moved,omitempty"` // As in its op, on a deletion or a new file.
 	First         *FirstCommit           `protobuf:"bytes,170,opt,name=first,proto3" json:"first,omitempty"`  // Set if all that has changed in the file since the last fork was sent again: the latest of that.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1056,7 +1056,7 @@ type Op struct {
 	ShownAsCopy   bool         `protobuf:"varint,25,opt,name=shown_as_copy,json=shownAsCopy,proto3" json:"shown_as_copy,omitempty"` // Its device shows it under another name, so it does not merge with equal content.
 	ApartFrom     uint64       `protobuf:"fixed64,27,opt,name=apart_from,json=apartFrom,proto3" json:"apart_from,omitempty"`        // Its device shows it beside this file. If its parent has ended in that, it concerns a new file instead.
 	Remade        uint64       `protobuf:"fixed64,26,opt,name=remade,proto3" json:"remade,omitempty"`                               // A directory above a deletion that its author has made anew. Moves from above that do not drop the deletion.
-	Moved         bool         `protobuf:"varint,110,opt,name=moved,proto3" json:"moved,omitempty"`                                 // A deletion of what the device has just saved in another folder, or that write, which then beats a deletion even if it changes nothing.
+	Moved         bool         `protobuf:"varint,110,opt,name=moved,proto3" json:"moved,omitempty"`                                 // A deletion of what the device has just saved in another folder, or that save. It then beats a deletion even if it changes nothing, and counts as moved there.
 	Lost          *Lost        `protobuf:"bytes,190,opt,name=lost,proto3" json:"lost,omitempty"`                                    // Set if it is sent again.
 	First         *FirstCommit `protobuf:"bytes,170,opt,name=first,proto3" json:"first,omitempty"`                                  // Set if it is sent again.
 	unknownFields protoimpl.UnknownFields

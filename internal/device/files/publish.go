@@ -181,7 +181,7 @@ func (c *Core) enqueue(e *file, verb wire.Op_Verb) {
 		request.Attributes, request.Doubt, e.AttributesUnsent = e.Saved.GetAttributes(), e.Saved.GetDoubt(), false
 	case wire.Op_CREATE, wire.Op_WRITE:
 		request.Id, request.Attributes, request.Content = e.Unsent.Op, e.Saved.Attributes, e.Saved.Content
-		request.Resumed, request.Doubt, request.Moved = e.Saved.Resumed, e.Saved.Doubt, verb == wire.Op_WRITE && c.moves().IsCopy(e.shared())
+		request.Resumed, request.Doubt, request.Moved = e.Saved.Resumed, e.Saved.Doubt, c.moves().IsCopy(e.shared(), verb)
 		if e.Unsent.Parent != nil {
 			request.Parent = e.Unsent.Parent
 		}

@@ -285,10 +285,11 @@ func (m Moves) passOn(e tree.File, next record) {
 }
 
 // IsCopy reports a file that may become the only copy of one in another folder.
-func (m Moves) IsCopy(k tree.Key) bool {
+// A new one must have come of a rename, since two people who copy one file to one name expect no conflict.
+func (m Moves) IsCopy(k tree.Key, verb wire.Op_Verb) bool {
 	return !m.isIdle() && slices.ContainsFunc(m.originalsOf(k), func(original tree.Key) bool {
 		r, _, _ := m.recorded(original)
-		return !r.IsEnded
+		return !r.IsEnded && (verb == wire.Op_WRITE || r.Link.ByRename)
 	})
 }
 

@@ -197,7 +197,7 @@ func (w *writer) add(previous, next *wire.Revision) *wire.Memo {
 	next.Seq, next.Parent, next.Fork = w.folder.Head.Seq+1, previous.GetId(), w.crossFork()
 	if w.format >= formats.OpDetails && bytes.Equal(next.Id, w.op.Id) {
 		next.Origin, next.Resumed, next.Lost = w.op.Origin, w.op.Resumed, w.lost()
-		next.Moved = w.format >= formats.MovedMarks && next.Deleted && w.op.Moved
+		next.Moved = w.format >= formats.MovedMarks && w.op.Moved && (next.Deleted || w.op.Verb == wire.Op_CREATE && !isDirectory(next))
 	}
 	next.User = w.user
 	next.Device, next.TimeNs, next.Doubt, next.First = w.device, w.timeNs, w.doubtOn(previous, next), w.firstOf(previous, next)

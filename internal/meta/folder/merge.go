@@ -24,7 +24,9 @@ const movesLookback = 16
 
 // mergeCopy answers an op that would create what the survivor already holds.
 func (w *writer) mergeCopy(op *wire.Op, survivor *wire.Revision, way way) *wire.Memo {
-	moved := func() bool { return w.mayHaveMoved(survivor.File) || slices.ContainsFunc(way.living, w.mayHaveMoved) }
+	moved := func() bool {
+		return w.format >= formats.MovedMarks && op.Moved && !isDirectory(survivor) || w.mayHaveMoved(survivor.File) || slices.ContainsFunc(way.living, w.mayHaveMoved)
+	}
 	switch {
 	case !w.tracksContent(survivor), isDirectory(survivor) && !moved(), w.foreignLock(survivor.Place) != nil:
 		return w.merged(survivor)
@@ -112,7 +114,7 @@ func (v view) mayHaveMoved(file uint64) bool {
 	place := entry.Revision.Place
 	for range movesLookback {
 		switch {
-		case entry == nil || entry.Revision.ConflictOf != 0 || !entry.Revision.Place.EqualVT(place):
+		case entry == nil || entry.Revision.ConflictOf != 0 || entry.Revision.Moved && !entry.Revision.Deleted || !entry.Revision.Place.EqualVT(place):
 			return true
 		case entry.Replaces == 0:
 			return false

@@ -42,7 +42,7 @@ func lengthIn(c *wire.Content, hash wire.Hash) uint64 {
 
 // retain counts a revision that replaces previous, which may be nil.
 func (w *writer) retain(previous, next *wire.Revision) {
-	usage, recalls := w.folder.Usage, w.op.GetMoved() && w.op.Verb != wire.Op_WRITE
+	usage, recalls := w.folder.Usage, w.op.GetMoved() && w.op.Verb != wire.Op_WRITE && w.op.Verb != wire.Op_CREATE
 	for _, hash := range subtract(next.Content.GetHashes(), previous.GetContent().GetHashes()) {
 		b := w.block(hash)
 		if b.references++; b.references == 1 && usage != nil {
