@@ -5,4 +5,3 @@ These were written, and not tested enough to land. Apply one with `git apply -3`
 | Patch | Mends | Needs first |
 |---|---|---|
 | [one-flipped-bit](one-flipped-bit.patch) | One flipped bit in an only copy of more than a page costs the save | Most tests of lost saves flip just one bit. Four in `device/content` then fail, and the rest would stop reaching what they test. Each needs a fault of two bits first |
-| [lost-race-on-demand](lost-race-on-demand.patch) | Part of `TestASaveThatLostARaceOutlastsARestoreOfItsCopy` | 7 of 3,000 seeds still fail. Some of it may have landed since |

@@ -7,7 +7,9 @@ A model went through the losses that the journal admits, by reading.
 | Loss | Why |
 |---|---|
 | After every server goes back, later work is missing until its authors connect | [The two histories leave the same disks](limits-of-going-back.md#every-server-is-rolled-back). Colleagues now name an absent author's moves and deletions |
-| Only a file's last save is sent again, and no evicted edit whose blocks the servers have lost | Those bytes were only on the lost servers. To keep them, a device would need all that it has saved since any backup, which a budget forbids. A colleague's copy goes to quarantine |
+| Only a file's last save is sent again, and no evicted edit whose blocks the servers have lost | Those bytes were only on the lost servers. To keep them, a device would need all that it has saved since any backup, which a budget forbids. A colleague's copy goes to quarantine. [Borrowing](bugs/restore-loses-an-acknowledged-edit-of-a-file-on-demand.md) could send a wholly evicted save too while that colleague is connected, but takes a search of all members for each file, and was not built |
+| Work from before a lost index is only quarantined after a restore | The index alone said which ops were this device's, and what each was built on. Without that its files are a member's copies |
+| A farm's node that is forgotten after 7 days may have unsent saves | One that stops with some raises an alarm. Of one that was cut off first, the servers know no more than of an idle one |
 | A machine that was installed anew sends no earlier work again | It has no record of that work, and any bytes that it has are a member's copy like others. [Sending such a copy](bugs/restore-loses-an-acknowledged-edit-of-a-file-on-demand.md) can publish damage |
 | An unsent save dies with its disk, or with a state that is deleted or put back | That was its only copy. If the whole disk goes back, [nothing even tells](limits-of-going-back.md#a-devices-whole-disk-goes-back) |
 | `sync` and `sync -f` do not make a save durable | The kernel does not pass them to the mount, so a script with the call and one without look the same |
@@ -23,4 +25,4 @@ A model went through the losses that the journal admits, by reading.
 | Loss | Lead | Marked test |
 |---|---|---|
 | One flipped bit in an unsent save costs that save | A page's CRC-32C locates one bit, and the block's hash confirms the repair. [That works](fixes-that-wait.md) | `TestOneFlippedBitInAnOnlyCopyIsMended` |
-| A restore brings back history that was dropped after the backup, and that fills the quota | The repeat keeps what was current at the backup, since a lost copy may have been the reason for deleting it. The order would have to record that there was none | `issues/resending-after-a-restore/restore-brings-back-dropped-history` |
+| A copied state's deletion beats its twin's move of a directory | The shard leaves out a device's own moves, since its queued deletions come after them, and a copied state has the same name. An op would have to say which of that name's moves its queue had made. Not tried. History keeps the file | |

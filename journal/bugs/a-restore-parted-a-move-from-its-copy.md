@@ -10,7 +10,9 @@
 
 **Cost.** If a device has left the copy's folder since the move, a restore brings the original back, and says so.
 
-**Open.** Once the grant is given again, the file is in both folders: `TestARestoreThatLacksAMovesFolderKeepsTheOriginal` is marked. Having the deletion wait for the grant ended that,
-but the original then counted as still to come, and `vouch wait` never returned.
+**That left** the file in both folders once the grant was given again, which the sixth release did not. Having the deletion wait for the grant ended that,
+but the original then counted as still to come, and `vouch wait` never returned. Now the original comes back, and the record keeps its revision.
+When the copy is acknowledged after all, that revision is deleted as a colleague would, so any edit or move since wins.
+A crash between that acknowledgment and the deletion leaves the file in both.
 
 **Tests.** `moving_restored_test.go`.

@@ -3,7 +3,10 @@
 - **Case:** After a backup, ana edits a file, and then ben, who keeps it on demand, appends to it. Both are acknowledged. After a restore neither is sent again, though both devices connect and each still has the bytes of its own edit. The whole file is only in ana's quarantine.
 - **Found by:** A tester (a model), on the real programs. It repeats, and passes without its trigger.
 - **Cause,** from reading: only a file's last author resends it. Ana quarantines it as a colleague's content, and `hasChanges` (device/restores/again.go) fails for ben, who never had her block.
-- **Fix:** Open. `vouch quarantine restore` on ana's device brings back both edits.
+- **Fix:** Ben still sends his own save, and borrows the blocks that he never had. Members already lend lost blocks by hash, and now do so from what a restore has put in their quarantine too. He asks for one block of each such file, for up to 10 s without an answer, and his upload fetches the rest. Nobody publishes another's work.
+- **Weighed:** Ana uploading her blocks unasked spends quota on what may never be named, and loses when both connect at once.
+- **Cost:** A recipe for each rescued item of 4 MiB or more. A device with such an edit waits 10 s once in its snapshot if no member has the blocks.
+- **Open:** If no holder connects in that time, the edit goes to quarantine. `vouch quarantine restore` then completes it on either device. Keeping the op until then would need a store of saves outside the queue, which purges, wipes and rebuilds would all have to know.
 - **Tried, and undone:** ana sent the edited content in place of her own save. The script passed, whoever connected first. A tester (a model) then had ben's laptop scramble the file and be revoked, and ana published its damage under her own name. That is worse (`TestNoDeviceSendsAColleaguesEditOfItsSaveAgain`).
 - **Not tried:** ana keeps her save's hashes, and sends just that save where its changed blocks survive. A queued op would then differ from its entry's content, which recovery and lost races do not allow for.
-- **Marked test:** `issues/resending-after-a-restore/restore-loses-an-acknowledged-edit-of-a-file-on-demand`.
+- **Tests:** `issues/resending-after-a-restore`, in which `edit-on-demand-needs-a-command-if-its-base-returns-late` is marked.

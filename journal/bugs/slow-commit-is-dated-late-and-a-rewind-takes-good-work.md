@@ -5,5 +5,5 @@
 - **Cause:** `saveTime` (`internal/meta/folder/savetime.go`) takes the age at `SentNs`, stamped before the bytes leave (`internal/link/commit.go`).
 - **Fix:** A commit says how old its connection was as it left. The gateway compares that with its own measure, and adds the journey, with its own waiting, to the device's clock before it proposes.
 - **Weighed:** Dating by the device's time of day trusts that clock. Timing from the request's first byte misses the wait behind earlier commits.
-- **Still open:** A proposal that waits for a paused or leaderless shard is dated by when that takes it, as with `HOW=meta`. The gateway's time of day would show it, but one that is behind would then date harm too early for a rewind. Marked test: `issues/late-dates/commit-that-waits-for-its-shard-is-dated-late`.
+- **That left** a proposal that waits for a paused or leaderless shard, as with `HOW=meta`. The gateway's time of day would show it, but one that is behind would then date harm too early for a rewind. So the same measure is taken on the next leg: each try adds what the commit has waited at the gateway, and says how old its connection is, and the leader adds the rest. It costs 9 bytes and one lock for each batch. Test: `issues/late-dates`.
 - **Test:** `TestADelayIsToldFromDrift`, and the script `slow-commit-is-dated-late-and-a-rewind-takes-good-work`.
