@@ -19,6 +19,8 @@ func TestATimeLimitCountsOnlyAgainstACommandThatHasAnEnd(t *testing.T) {
 		{`timeout 2 tail -F log >$f`, "line\n"},
 		{`{ echo a; timeout 2 ` + dump + ` || true; echo b; } >$f`, ""},
 		{`{ timeout 2 sleep 99; timeout 2 ` + dump + `; echo b; } >$f`, ""},
+		{`timeout 2 tail --pid=$$ -f log >$f`, ""},
+		{`timeout 2 sh -c "tail --pid=$$ -f log & exec sleep 99" >$f`, ""},
 		{`mkfifo $OUTSIDE/p; { seq 99999; sleep 3; } >$OUTSIDE/p & timeout 2 tail -n +2 $OUTSIDE/p >$f; wait`, ""},
 	}
 	bed, a, b := pair(t)

@@ -13,7 +13,7 @@ func (h *history) noteLimited(p *program) {
 	if i, found := slices.BinarySearch(h.limited, p.parent); found {
 		h.limited = slices.Delete(h.limited, i, i+1)
 	}
-	if !p.feeds && (p.command.Follows || habits.RunsUntilStopped.Of(p.command.tool())) {
+	if !p.feeds && !p.delegated && (p.command.Follows || habits.RunsUntilStopped.Of(p.command.tool())) {
 		h.limited.add(p.parent)
 	}
 }

@@ -92,7 +92,7 @@ const (
 	ClaimsNames
 	// LimitsTime stops the command that it was given, and then exits with TimeIsUp.
 	LimitsTime
-	// RunsUntilStopped has no output that is whole only at an end of its own.
+	// RunsUntilStopped has no output that is whole only at an end of its own, whatever its options.
 	RunsUntilStopped
 	// Follows does so if it is told to follow a file.
 	Follows
@@ -152,7 +152,7 @@ var table = map[Habit]string{
 	Lingers:          "java node nodejs deno bun dotnet mono",
 	ClaimsNames:      "blender",
 	LimitsTime:       "timeout",
-	RunsUntilStopped: "sleep ping inotifywait vmstat iostat mpstat pidstat",
+	RunsUntilStopped: "sleep",
 	Follows:          "tail journalctl",
 }
 

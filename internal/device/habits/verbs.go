@@ -57,10 +57,15 @@ func Cleans(words []string) bool {
 	return slices.Contains(words, "clean") || slices.Contains(words, "cleanup")
 }
 
-// AsksToFollow reports a command line that does, of a program that Follows.
-func AsksToFollow(words []string) bool { return slices.ContainsFunc(words, followOption.MatchString) }
+// AsksToFollow reports a command line that does so with no end, of a program that Follows.
+func AsksToFollow(words []string) bool {
+	return slices.ContainsFunc(words, followOption.MatchString) && !slices.ContainsFunc(words, endOption.MatchString)
+}
 
-var followOption = regexp.MustCompile(`^(-[0-9qvxe]*[fF][a-z0-9+]*|--follow(=.*)?)$`)
+var (
+	followOption = regexp.MustCompile(`^(-[0-9qvxe]*[fF][a-z0-9+]*|--follow(=.*)?)$`)
+	endOption    = regexp.MustCompile(`^(--pi|--unt|-U)`)
+)
 
 // IsStage reports a directory in which a copier keeps the next versions of the files beside it. These are rsync's.
 func IsStage(name string) bool { return name == ".~tmp~" || name == ".rsync-partial" }
