@@ -1,6 +1,9 @@
 package files_test
 
 import (
+	"fmt"
+	"maps"
+	"strings"
 	"testing"
 	"time"
 
@@ -96,14 +99,17 @@ func TestAnInputStaysDeletedIfOnlyItsScriptsListOfOutputsIsUnfinished(t *testing
 }
 
 func TestAnInputStaysDeletedIfOnlyALockOrAPidFileIsUnfinished(t *testing.T) {
-	for name, text := range map[string]string{"worker.pid": "pid=7\n", "worker.lock": "", "LOCK": "", "running": "4711\n", "block": ""} {
+	outputs := map[string]string{"block": "", "total": "7\n", "picture_lock": "cut 1\n"}
+	files := map[string]string{"worker.pid": "pid=7\n", "worker.lock": "", "LOCK": "", "worker_lock": "", "worker.lock.1": "", "owner": "PID\n"}
+	maps.Copy(files, outputs)
+	for name, text := range files {
 		for _, crashes := range []bool{false, true} {
 			inBubble(t, func(t *testing.T, s *servers) {
 				a := withGoodDoc(s)
 				worker := a.program()
 				kept := worker.open(name, overwrite)
 				if text != "" {
-					kept.write(text)
+					kept.write(strings.ReplaceAll(text, "PID", fmt.Sprint(worker.process)))
 				}
 				worker.read("doc")
 				worker.remove("doc")
@@ -114,7 +120,8 @@ func TestAnInputStaysDeletedIfOnlyALockOrAPidFileIsUnfinished(t *testing.T) {
 				}
 				time.Sleep(time.Minute)
 				_, err := s.join("b").tryRead("doc")
-				require.Equal(t, name == "block", err == nil, "%s; an output may still be in its program's buffer", name)
+				_, isOutput := outputs[name]
+				require.Equal(t, isOutput, err == nil, name)
 			})
 		}
 	}

@@ -1,6 +1,8 @@
 package intent
 
 import (
+	"bytes"
+	"fmt"
 	"os"
 	"regexp"
 	"slices"
@@ -89,15 +91,19 @@ func (j *Judge) makes(p Process, output Inode) bool {
 }
 
 var (
-	lockName  = regexp.MustCompile(`(?i)(^|[._-])(pid|lock|lck)(file)?$`)
-	processID = regexp.MustCompile(`^\s*[0-9]+\s*$`)
+	lockExtension = regexp.MustCompile(`(?i)(^|[.])(pid|lock|lck)(file)?([.][0-9]+)?$`)
+	lockWord      = regexp.MustCompile(`(?i)(^|[._-])(pid|lock|lck|running)(file)?$`)
 )
 
-// onlyShowsItRuns reports a lock or a pid file, into which no input goes.
-func (j *Judge) onlyShowsItRuns(n Inode) bool {
-	var start [16]byte
-	size, _ := j.localBytes(n).ReadAt(start[:], 0)
-	return lockName.Match(j.entryOf(n).GetPlace().GetName()) || size < len(start) && processID.Match(start[:size])
+// onlyShowsItRuns reports a lock or a pid file, into which no input goes. The less its name says so, the more its text must.
+func (j *Judge) onlyShowsItRuns(h *Handle) bool {
+	var start [256]byte
+	size, name := h.Inode.Bytes().Size(), j.entryOf(h.Inode).GetPlace().GetName()
+	if size > int64(len(start)) {
+		return false
+	}
+	read, _ := j.localBytes(h.Inode).ReadAt(start[:size], 0)
+	return lockExtension.Match(name) || size == 0 && lockWord.Match(name) || string(bytes.TrimSpace(start[:read])) == fmt.Sprint(h.Opener)
 }
 
 // isAtWorkOn leaves out an open file that its program only keeps beside its outputs, such as a list of them.
@@ -105,7 +111,7 @@ func (j *Judge) isAtWorkOn(p Process, h *Handle) bool {
 	own, _ := j.lastOutputs.Peek(p)
 	openers, _ := j.lastOutputs.Peek(h.Opener)
 	return h.Use.opened >= max(own, openers) && h.Flags&os.O_APPEND == 0 && j.mayProveUnfinished(h.Inode) && h.Use.FollowsItsInput(j.describeSave(h)) &&
-		!j.onlyShowsItRuns(h.Inode)
+		!j.onlyShowsItRuns(h)
 }
 
 // keepConsumed runs as soon as a handle has been judged, since the deletions may not have left yet.
