@@ -49,6 +49,8 @@ func TestACountLetsNoScriptReplaceAnEditOfWhatItWrote(t *testing.T) {
 		{`echo one >$f`, `n=$(wc -l <$f)`, true},
 		{`echo one | sort >$f`, `n=$(wc -l $f)`, true},
 		{`echo one >$f.tmp; mv $f.tmp $f; n=$(md5sum $f)`, `n=$(md5sum $f)`, true},
+		{`echo one | timeout 99 tee $f >/dev/null`, `n=$(wc -l <$f)`, true},
+		{`echo one >$f`, `n=$(wc -l <$f); n=$(wc -l <$f)`, true},
 		{`echo one >$f; n=$(wc -l <$f)`, `v=$(cat $f)`, false},
 		{`echo one >$f`, `v=$(sort <$f)`, false},
 		{`echo one >$f`, `v=$(<$f)`, false},

@@ -9,20 +9,24 @@ type counts struct {
 	only map[uint64]bool // By path. It is false once the text has been taken.
 	// unsure are the shells for which only is true after all, if this fork becomes a command that summarises what it has just opened.
 	unsure []*Program
-	// written has what a shell's job has written, by path. That binds it only once it takes a count, which would otherwise pass for a reading.
+	// written has what a shell's job has written, by path and by file. That binds it only once it takes a count, which would otherwise pass for a reading.
 	written map[uint64]Record
+	// behind has the paths at which that has made it stale, until one of its commands reads the text.
+	behind map[uint64]bool
 	// writers are the shells that know no more than that, on the same condition as unsure.
 	writers map[*Program]Record
 }
 
 // Compose follows a Save that is not empty. The shells of p's job may still hold its text.
 func (p *Program) Compose(saved Target) {
-	for q, script := p, p.script(); q != script.parent; q = q.parent {
+	for q, head := p, p.head(); q != head.parent; q = q.parent {
 		if q.info.IsShell && q.counts.set(saved.Path, false) {
 			if q.counts.written == nil {
-				q.counts.written = map[uint64]Record{}
+				q.counts.written, q.counts.behind = map[uint64]Record{}, map[uint64]bool{}
 			}
-			q.counts.written[saved.Path] = recordOf(saved, ByReading)
+			if q.counts.written[saved.Path] = recordOf(saved, ByReading); len(q.counts.written) < 2*MaxRecords {
+				q.counts.written[saved.File] = q.counts.written[saved.Path]
+			}
 		}
 	}
 }
@@ -30,19 +34,31 @@ func (p *Program) Compose(saved Target) {
 // recallWritten runs before a listener hears of p's reading.
 func (p *Program) recallWritten(l listener, t Target) {
 	written, has := l.counts.written[t.Path]
+	if !has {
+		written, has = l.counts.written[t.File]
+	}
 	if !has || !l.substitutes {
 		return
 	}
 	delete(l.counts.written, t.Path)
+	delete(l.counts.written, t.File)
 	switch _, knows := l.own(t); {
 	case knows:
 	case p.info.Summarises:
-		l.put(t, written)
+		l.bind(t, written)
 	case p.info.IsShell:
 		if p.counts.writers == nil {
 			p.counts.writers = map[*Program]Record{}
 		}
 		p.counts.writers[l.Program] = written
+	}
+}
+
+// bind has a shell know what its job wrote.
+func (p *Program) bind(t Target, written Record) {
+	p.put(t, written)
+	if p.counts.set(t.Path, false) && written.Content != t.Content {
+		p.counts.behind[t.Path] = true
 	}
 }
 
@@ -63,6 +79,11 @@ func (p *Program) noteTaking(t Target) {
 	for q := p; q != nil; q = q.parent {
 		if !q.info.IsShell {
 			continue
+		}
+		if q.counts.behind[t.Path] && !p.info.Summarises { // It is as if it had never counted.
+			if delete(q.counts.behind, t.Path); q != p {
+				q.Forget(t)
+			}
 		}
 		only, had := q.counts.only[t.Path]
 		if !had {
@@ -89,7 +110,7 @@ func (p *Program) NoteCommand(t Target) {
 			shell.counts.set(t.Path, !hasWritten)
 		}
 		for shell, written := range p.counts.writers {
-			shell.put(t, written)
+			shell.bind(t, written)
 		}
 	}
 	p.counts.unsure, p.counts.writers = nil, nil
