@@ -10,8 +10,9 @@ import (
 
 func TestAProgramsWorkingCopyOfAnIgnoredFileStaysWhateverComesAfterItsReading(t *testing.T) {
 	for name, between := range map[string]func(*member){
-		"a stop": func(m *member) { m.stop(); m.comeBack() },
-		"a kill": func(m *member) { m.kill(); m.comeBack() },
+		"a stop":                         func(m *member) { m.stop(); m.comeBack() },
+		"a kill":                         func(m *member) { m.kill(); m.comeBack() },
+		"its deletion, and two restarts": func(m *member) { m.remove("a.key"); m.stop(); m.comeBack(); m.kill(); m.comeBack() },
 		"a search": func(m *member) {
 			search := m.program()
 			for i := range 3000 {

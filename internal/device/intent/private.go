@@ -37,12 +37,24 @@ func newPrivacy() privacy {
 	}
 }
 
+func (j *Judge) noteSource(program *seen.Program, e tree.File) {
+	if j.sources.Note(program, e.Folder.Key(e.Place.Directory), string(e.Place.Name)) {
+		program.OpenPrivate(e.Folder.Id, e.Place.Directory)
+	}
+}
+
 // recallSources finds, in what running programs are known to have read, the ignored files that they opened in an earlier run.
 func (j *Judge) recallSources() {
 	j.sources = sharing.NewSources[*seen.Program, tree.Key](j.seen.Programs)
 	for program := range j.seen.Programs {
-		for _, id := range program.PrivateReadings() {
-			for _, f := range j.core.Folders() {
+		files := program.PrivateReadings()
+		for _, f := range j.core.Folders() {
+			for o := range program.Openings {
+				if o.Folder == f.Id {
+					j.sources.NoteUnnamed(program, f.Key(o.Directory), o.IsJobs)
+				}
+			}
+			for _, id := range files {
 				if place := j.core.Peek(f.Key(id)).GetPlace(); place != nil {
 					j.sources.Note(program, f.Key(place.Directory), string(place.Name))
 				}

@@ -36,7 +36,7 @@ func (j *Judge) OpenToRead(h *Handle) (isWatched bool) {
 		}
 		j.leftBy.Remove(e.Key) // If it has just been moved away, what takes its name may be made from it.
 		if isMade := h.Writable() && size == 0 && (w == nil || w.Changes == 0); e.IsPrivate() && e.Place != nil && !isMade {
-			j.sources.Note(program, e.Folder.Key(e.Place.Directory), string(e.Place.Name))
+			j.noteSource(program, e)
 		}
 		j.takeIn(program, e)
 		stale := program.Stale(t, seen.Replace)

@@ -30,3 +30,43 @@ func (p *Program) PrivateReadings() (files []uint64) {
 	}
 	return files
 }
+
+// Opening is a directory in which a program, or a command of the job that it heads, has opened an ignored file. It outlasts both the file and the command.
+type Opening struct {
+	Folder, Directory uint64
+	IsJobs            bool
+}
+
+// OpenPrivate records one.
+func (p *Program) OpenPrivate(folder, directory uint64) {
+	head := p
+	for head.parent != nil && head.isInJobOf(head.parent) {
+		head = head.parent
+	}
+	for _, q := range []*Program{p, head} {
+		if o := (Opening{folder, directory, q != p}); q.addOpening(o) {
+			p.table.log(q.openingEntry(o))
+		}
+	}
+}
+
+func (p *Program) addOpening(o Opening) (isNew bool) {
+	if p.openings == nil {
+		p.openings = map[Opening]bool{}
+	}
+	if isNew = !p.openings[o] && len(p.openings) < maxStaleRecords; isNew {
+		p.openings[o] = true
+	}
+	return isNew
+}
+
+// Openings yields p's.
+func (p *Program) Openings(yield func(Opening) bool) { maps.Keys(p.openings)(yield) }
+
+func (p *Program) openingEntry(o Opening) Entry {
+	e := Entry{Process: p.process, Stamp: p.info.Stamp, Kind: ofOpening, Record: Record{Path: o.Folder, File: o.Directory}}
+	if o.IsJobs {
+		e.Source = ByChild
+	}
+	return e
+}

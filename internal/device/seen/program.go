@@ -34,7 +34,8 @@ type Program struct {
 	source        *Program         // The reader that its latest change works for. See Program.BeginOverwrite.
 	descended     map[uint64]int64 // The time of the search that each path was last given. See Table.Descend.
 
-	counts counts
+	counts   counts
+	openings map[Opening]bool
 
 	gaps   Gaps
 	byPath map[uint64]*dated

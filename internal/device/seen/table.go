@@ -212,6 +212,8 @@ const (
 	ofCopy
 	// ofRollback has in Gaps.Reads when the state last went back.
 	ofRollback
+	// ofOpening is a process's Opening: its folder in Path, its directory in File, and ByChild if that was its job's.
+	ofOpening
 )
 
 func (p *Program) gapsEntry() Entry {
@@ -243,6 +245,8 @@ func (t *Table) Load(entries []Entry) {
 		}
 		switch p := t.find(e.Process, maxAncestors); {
 		case !p.is(ProcessInfo{Stamp: e.Stamp}, p.info.Stamp != gone):
+		case e.Kind == ofOpening:
+			p.addOpening(Opening{e.Path, e.File, e.Source == ByChild})
 		case e.Path != 0:
 			since := min(e.Gaps.Reads, t.now()) // The clock may have been set back.
 			p.list(&dated{e.Record, since, min(cmp.Or(e.Gaps.Saves, since), since)})
@@ -274,6 +278,9 @@ func (t *Table) Entries() (entries []Entry) {
 		p := t.programs[process]
 		if p.gaps != (Gaps{}) {
 			entries = append(entries, p.gapsEntry())
+		}
+		for o := range p.Openings {
+			entries = append(entries, p.openingEntry(o))
 		}
 		paths := slices.Sorted(maps.Keys(p.byPath))
 		for _, isLatest := range []bool{false, true} { // The latest record of a file must be loaded last.

@@ -98,20 +98,32 @@ func (s *Sources[Program, Directory]) endTerm() {
 	}
 }
 
-// Note records that a program has opened an ignored file. Locks and swap files, which every folder ignores, do not count.
-func (s *Sources[Program, Directory]) Note(p Program, in Directory, name string) {
-	if defaults := (*ignore.Rules)(nil); !defaults.Match(name, false) {
-		s.add(source[Program, Directory]{program: p})
-		s.add(source[Program, Directory]{program: p, directory: in})
-		s.add(source[Program, Directory]{program: p, name: name})
-		s.add(source[Program, Directory]{program: p, directory: in, name: name})
-		if job := p.Job(); job != 0 {
-			s.add(source[Program, Directory]{job: job, directory: in, name: name})
-			s.add(source[Program, Directory]{job: job, directory: in})
-			s.add(source[Program, Directory]{job: job, name: name})
-			if !p.IsShell() {
-				s.add(source[Program, Directory]{job: job, byCommand: true})
-			}
+// Note records that a program has opened an ignored file, and reports whether that counts. Locks and swap files, which every folder ignores, do not.
+func (s *Sources[Program, Directory]) Note(p Program, in Directory, name string) (counts bool) {
+	if defaults := (*ignore.Rules)(nil); defaults.Match(name, false) {
+		return false
+	}
+	type from = source[Program, Directory]
+	s.add(from{program: p, name: name})
+	s.add(from{program: p, directory: in, name: name})
+	if job := p.Job(); job != 0 {
+		s.add(from{job: job, directory: in, name: name})
+		s.add(from{job: job, name: name})
+	}
+	s.NoteUnnamed(p, in, false)
+	return true
+}
+
+// NoteUnnamed is Note for a file whose name is not known. isJobs says that another program of its job opened that.
+func (s *Sources[Program, Directory]) NoteUnnamed(p Program, in Directory, isJobs bool) {
+	type from = source[Program, Directory]
+	if !isJobs {
+		s.add(from{program: p})
+		s.add(from{program: p, directory: in})
+	}
+	if job := p.Job(); job != 0 {
+		if s.add(from{job: job, directory: in}); isJobs || !p.IsShell() {
+			s.add(from{job: job, byCommand: true})
 		}
 	}
 }
