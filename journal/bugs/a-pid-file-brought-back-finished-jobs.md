@@ -6,5 +6,5 @@
 - **Fix:** a small file with the extension of a lock or a pid file is no output. Nor is an empty one with such a word in its name, or one that holds just its opener's pid.
 - **Wrong first try:** any number counted, and any name that ended in `lock`. A model tester then lost the inputs of a running total, and of `picture_lock`.
 - **Rejected:** asking for a write since the input was read. `tar --remove-files`, and any program with a buffer, deletes before its first write.
-- **Twin:** `worker >worker.out`, with no `2>&1`, makes the calls of a program that gathers its inputs there. Its jobs come back.
+- **Open:** `worker >worker.out`, with no `2>&1`, makes the calls of a program that gathers its inputs there, so its jobs come back. `TestAnInputStaysDeletedIfOnlyItsWorkersProgressIsUnfinished` is marked.
 - **Tests:** `TestAnInputStaysDeletedIfOnlyALockOrAPidFileIsUnfinished`, `issues/failed-jobs-deletions`.

@@ -1,6 +1,7 @@
 package files_test
 
 import (
+	"errors"
 	"fmt"
 	"maps"
 	"strings"
@@ -8,6 +9,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"vouch/internal/testbed/known"
 )
 
 func TestAnInputComesBackIfItsOpenOutputIsNeverFinished(t *testing.T) {
@@ -125,4 +128,22 @@ func TestAnInputStaysDeletedIfOnlyALockOrAPidFileIsUnfinished(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestAnInputStaysDeletedIfOnlyItsWorkersProgressIsUnfinished(t *testing.T) {
+	inBubble(t, func(t *testing.T, s *servers) {
+		worker := withGoodDoc(s).program()
+		progress := worker.open("worker.out", overwrite)
+		worker.read("doc")
+		progress.write("done with doc\n")
+		worker.remove("doc")
+		time.Sleep(time.Minute)
+		progress.die()
+		time.Sleep(time.Minute)
+		var fault error
+		if _, err := s.join("b").tryRead("doc"); err == nil {
+			fault = errors.New("the finished job is back")
+		}
+		known.Fails(t, "is back", fault)
+	})
 }
