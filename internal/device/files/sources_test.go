@@ -69,3 +69,20 @@ func TestASecondSaveOfAnIgnoredFileStaysThoughItsDirectoryWasRenamed(t *testing.
 		})
 	}
 }
+
+func TestAProgramsNextSaveOfAFileThatWasAcceptedAndDeletedSyncs(t *testing.T) {
+	inBubble(t, func(t *testing.T, s *servers) {
+		a, b := withSecrets(s)
+		exporter := a.program()
+		exporter.write("report.key", "monday")
+		a.write(rulesName, "*.o\n")
+		time.Sleep(time.Minute)
+		require.NoError(t, a.Accept("shared/report.key"))
+		settle(a, b)
+		b.remove("report.key")
+		settle(b, a)
+		exporter.write("report.key", "tuesday")
+		time.Sleep(time.Minute)
+		require.Equal(t, "tuesday", b.read("report.key"))
+	})
+}

@@ -119,7 +119,8 @@ func (j *Judge) KeepIfRewritten(program *seen.Program, e tree.File) {
 		}
 		t := j.rivalOf(e, tree.PlaceIn(e.Place.Directory, name))
 		known := program.Known(t)
-		hasSaved := name == own && known.Source == seen.BySaving && known.Revision == seen.Private
+		hasSaved := name == own && known.Source == seen.BySaving && known.Revision == seen.Private &&
+			j.core.Get(e.Folder.Key(known.RevisionOf)).Exists() // One that is gone may have been shared first.
 		return (known.Source == seen.ByReading || hasSaved) && j.knowsPrivate(program, e.Folder, t)
 	}
 	if j.sources.HasOpened(program, own) && j.rules.SoundsPrivate(e) || holds(own) || holds(cmp.Or(sharing.Original(own), sharing.Stem(own))) {
