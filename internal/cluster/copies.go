@@ -163,6 +163,20 @@ func (r *repetition) orphans(ctx context.Context) (orphans []orphan, _ error) {
 	return orphans, nil
 }
 
+// hasCopies reports whether the servers have every copy that the order left. It goes by the copies, since the revisions that name their sources may be lost.
+func (r *repetition) hasCopies(ctx context.Context) (bool, error) {
+	for _, c := range r.first.Copies {
+		chain, _, err := r.chain(ctx, c.Folder, c.Revision.File)
+		isCopy := func(has *wire.Revision) bool {
+			return bytes.Equal(has.Id, c.Revision.Id) || has.Lost != nil && has.WroteContent() && has.Attributes.GetMtimeNs() == c.Revision.Attributes.GetMtimeNs()
+		}
+		if err != nil || !slices.ContainsFunc(chain, isCopy) {
+			return false, err
+		}
+	}
+	return r.first.Author != "", nil // The sixth release's orders name no author, and list no copies.
+}
+
 // remake puts a lost copy's content in its folder's history. Only its author knows what became of the file, so that is not made current.
 func (r *repetition) remake(ctx context.Context, o orphan) error {
 	folders, err := r.allFolders(ctx)

@@ -165,7 +165,11 @@ func (r *repetition) planDrop(ctx context.Context, through uint64) (dropPlan, er
 	} else if r.unsettled[folder] || slices.ContainsFunc(r.earlier, func(o *decisions.Order) bool { return o.Unsettles(r.first) }) {
 		return dropPlan{kept: keptUnsettled}, nil
 	}
-	beyond := decisions.Beyond{Through: through, KnowsCopies: r.first.Author != ""}                                  // The sixth release's orders name neither.
+	hasCopies, err := r.hasCopies(ctx)
+	if err != nil {
+		return dropPlan{}, err
+	}
+	beyond := decisions.Beyond{Through: through, KnowsCopies: hasCopies}
 	if restore := r.Meta.Map().GetRestore(); time.Unix(0, r.first.TimeNs).UnixMicro() < int64(restore.GetNumber()) { // The order is of the lost cluster.
 		beyond.SinceNs = restore.BeganNs
 	}
@@ -176,7 +180,7 @@ func (r *repetition) planDrop(ctx context.Context, through uint64) (dropPlan, er
 	plan := dropPlan{through: reach, hasResent: beyond.Resent != 0}
 	if !whole {
 		plan.kept = keptCurrent
-	} else if beyond.KnowsCopies && !plan.hasResent && !r.first.Empty && through < r.first.Through {
+	} else if r.first.Author != "" && !plan.hasResent && !r.first.Empty && through < r.first.Through {
 		plan.kept = keptUntilResent
 	}
 	return plan, nil

@@ -97,7 +97,7 @@ func (c *Core) queueStep(f *folder, across *restores.Crossing, step resend.Step)
 		queued.Bytes = &entry.Stored{Body: e.Saved.Body, Partial: e.Saved.Partial, Version: e.Saved.Version}
 	}
 	k, versionControl := key{f, queued.Entry}, step.Op.VersionControl
-	if c.push(f, queued, 0); step.Op.Moved && c.moves().Resume(k.shared()) {
+	if c.push(f, queued, 0); step.Op.Moved && step.Op.Verb == wire.Op_DELETE && c.moves().Resume(k.shared()) {
 		c.queued[k][len(c.queued[k])-1].State = outbox.Parked
 	}
 	if step.Op.Lost = c.workOn(k).In(across.Lost); step.TimeNs != 0 { // It keeps its time, by which rewinds and the brake go.

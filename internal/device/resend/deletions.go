@@ -7,11 +7,10 @@ import (
 // Authors send again in any order, and one that was away never heard of a deletion that followed its work.
 // That work is sent all the same, so that history has it. Whoever deleted the file then does so once more.
 
-// outlasted reports a colleague's or an administrator's revision that only repeats what this device's deletion came after.
+// outlasted reports a colleague's revision that only repeats what this device's deletion came after.
 func (w Work) outlasted(r *wire.Revision) bool {
 	n := len(w.Ops)
-	return n > 0 && w.Ops[n-1].Verb == wire.Op_DELETE && !r.Deleted &&
-		(r.First.Precedes(w.Ops[n-1].First.Wire()) || r.IsOfRepeatedOrder() && r.SavedNs < w.Ops[n-1].SavedNs)
+	return n > 0 && w.Ops[n-1].Verb == wire.Op_DELETE && !r.Deleted && r.First.Precedes(w.Ops[n-1].First.Wire())
 }
 
 // undeleted forgets a last deletion that somebody undid, so that it outlasts nothing.

@@ -55,9 +55,7 @@ func (k *Keeper) Learn(e tree.File, revision *wire.Revision) (step resend.Step, 
 		k.SetWork(e.Key, k.WorkOn(e.Key).Record(e.Remote, revision, made.GetOp(), made.SendsAgain(), HistoryOf(e.Folder)).Encode())
 	case revision.ByAdministrator():
 		k.cfg.Index.Put(k.rewoundKey(e.Key), k.rewindsOf(e.Key).Rewound(e.Remote, revision).Encode())
-	}
-	isRepeated := revision.First != nil && !k.isOwn(e, revision) && !revision.ByAdministrator() || revision.IsOfRepeatedOrder()
-	if isRepeated && e.Place == nil && !k.core.HasOp(e.Key, follows) {
+	case revision.First != nil && e.Place == nil && !k.core.HasOp(e.Key, follows):
 		if step, is := k.WorkOn(e.Key).DeleteAgain(revision, k.queuedDeletion(e.Key)); is {
 			return step, &Crossing{Keeper: k, Folder: e.Folder, to: revision.Seq}
 		}

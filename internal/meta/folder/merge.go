@@ -25,7 +25,8 @@ const movesLookback = 16
 // mergeCopy answers an op that would create what the survivor already holds.
 func (w *writer) mergeCopy(op *wire.Op, survivor *wire.Revision, way way) *wire.Memo {
 	moved := func() bool {
-		return w.format >= formats.MovedMarks && op.Moved && !isDirectory(survivor) || w.mayHaveMoved(survivor.File) || slices.ContainsFunc(way.living, w.mayHaveMoved)
+		return w.mayHaveMoved(survivor.File, w.format >= formats.MovedMarks && op.Moved && !isDirectory(survivor)) ||
+			slices.ContainsFunc(way.living, func(directory uint64) bool { return w.mayHaveMoved(directory, false) })
 	}
 	switch {
 	case !w.tracksContent(survivor), isDirectory(survivor) && !moved(), w.foreignLock(survivor.Place) != nil:
@@ -107,17 +108,18 @@ func (w *writer) noteCopy(file uint64) {
 	kv.Save(w.tx, w.nodeKey(file), node)
 }
 
-// mayHaveMoved is false only if a file has always been where its author put it.
-func (v view) mayHaveMoved(file uint64) bool {
+// mayHaveMoved is false only if a file has always been where its author put it. A move from another
+// folder counts, be it the file's or its equal's, unless both came so: then nobody counts on an original.
+func (v view) mayHaveMoved(file uint64, isEqualMoved bool) bool {
 	_, node := v.node(file)
 	entry := v.entry(node.Seq)
 	place := entry.Revision.Place
 	for range movesLookback {
 		switch {
-		case entry == nil || entry.Revision.ConflictOf != 0 || entry.Revision.Moved && !entry.Revision.Deleted || !entry.Revision.Place.EqualVT(place):
+		case entry == nil || entry.Revision.ConflictOf != 0 || !entry.Revision.Place.EqualVT(place):
 			return true
 		case entry.Replaces == 0:
-			return false
+			return entry.Revision.Moved != isEqualMoved
 		}
 		entry = kv.Load[wire.LogEntry](v, v.logKey(entry.Replaces)) // Nil once it has expired.
 	}
