@@ -116,6 +116,25 @@ func TestAnImportThatOutrunsItsLinkWaits(t *testing.T) {
 	})
 }
 
+func TestWhatALargeFileLeavesAsItGivesWayStaysFreeForSaves(t *testing.T) {
+	inBubble(t, func(t *testing.T, s *servers) {
+		office := s.join("office")
+		laptop, requireFits := s.joinOnSmallDisk()
+		office.writeClips("clip", 0, 2)
+		time.Sleep(time.Hour)
+		office.write("film", noise(99, 2*megabyte))
+		settle(office, laptop)
+		laptop.fetched.Store(0)
+		for i := 0; laptop.isWhole("film"); i++ {
+			laptop.writeClips("render", i, 1)
+			time.Sleep(2 * time.Second)
+		}
+		require.False(t, laptop.isWhole("clip0"))
+		require.Zero(t, laptop.fetched.Load())
+		requireFits()
+	})
+}
+
 func TestAWriteWaitsOnlyOnceForUploadsThatAreStuck(t *testing.T) {
 	inBubble(t, func(t *testing.T, s *servers) {
 		laptop, _ := s.joinOnSmallDisk()

@@ -60,8 +60,8 @@ func shortOfFloor(bytes int64) func(content.Room) excess {
 // BeforeWrite makes room for a program's write if it can. The write itself finds out if it could not.
 func (s *Keeper) BeforeWrite(ctx context.Context, bytes int64) {
 	if bytes > 0 && s.isTimeToLook(bytes) {
-		if lacking := shortOfFloor(bytes); !s.makeRoom(ctx, lacking) {
-			s.awaitUploads(ctx, lacking)
+		if lacking := shortOfFloor(bytes); lacking(content.RoomOn(s.disk)).remains() {
+			s.awaitRoom(ctx, lacking)
 		}
 		s.noteLook()
 	}
@@ -92,16 +92,24 @@ func (s *Keeper) makeRoom(ctx context.Context, lacking func(content.Room) excess
 	}
 }
 
-func (s *Keeper) awaitUploads(ctx context.Context, lacking func(content.Room) excess) {
-	if !s.core.Connected() && !s.isPressed() { // An import outlasts a short outage.
+func (s *Keeper) isSending() (is bool) {
+	s.core.Locked(func() { is = s.core.IsSending() })
+	return is
+}
+
+// awaitRoom gives up only after a try during which nothing was being sent, since an upload that ends meanwhile leaves more to evict.
+func (s *Keeper) awaitRoom(ctx context.Context, lacking func(content.Room) excess) {
+	wasSending := s.isSending()
+	if s.makeRoom(ctx, lacking) || !s.core.Connected() && !s.isPressed() { // An import outlasts a short outage.
 		return
 	}
 	s.waiters.Add(1)
 	defer s.waiters.Add(-1)
 	for sent, since := s.sent.Load(), time.Now(); s.gaveUpAt.Load() != sent+1; {
-		isSending := false
-		s.core.Locked(func() { isSending = s.core.IsSending() })
-		if !isSending || !clock.Sleep(ctx, min(max(time.Since(since)/2, leastPause), mostPause)) || s.makeRoom(ctx, lacking) {
+		if !wasSending && !s.isSending() || !clock.Sleep(ctx, min(max(time.Since(since)/2, leastPause), mostPause)) {
+			return
+		}
+		if wasSending = s.isSending(); s.makeRoom(ctx, lacking) {
 			return
 		}
 		if now := s.sent.Load(); now != sent {
@@ -159,7 +167,7 @@ func (s *Keeper) meet(d demand) {
 		}
 	}
 	if left, _ := s.evictInTurn(victims, over); left != over {
-		s.easedBy.Store(room.Free + over.bytes + 2*room.Reserve)
+		s.easedBy.Store(room.Free + over.bytes - min(left.bytes, 0) + 2*room.Reserve) // A large file frees more than was asked.
 		s.pressedAt.Store(new(time.Now()))
 		for range 2 { // The first round may free the last thing that needs a body.
 			_ = s.core.Settle(true)
