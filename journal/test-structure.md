@@ -55,3 +55,16 @@ Repeating a test found none of these: the first passed 1,500 runs under load, an
 
 A wrong guess about the second: that a pause between two renames sent old bytes. A simulated test of all 32 ways to pause did fail five times, but only because
 its false gateway loses one commit in 16, and the new file went again. Without that file's bytes it passes.
+
+### Six that had failed under load
+
+Each was repeated with the race detector at a load of 100 to 170 on 32 cores, partly at the lowest priority.
+
+| Test | Failed | Cause |
+|---|---|---|
+| `TestAFailingTarReplacesNoArchive` | 0 of 120, but its third command 13 of 300 | [A real fault](bugs/a-tar-that-was-ending-passed-for-a-director.md), now fixed |
+| `TestAnImportThatOutrunsItsLinkWaits` | 0 of 360, and 22 of 18,000 without the detector | [A real fault](bugs/an-import-raced-a-refill-for-the-room.md), now fixed |
+| `TestAJournalNeverMeetsAColleaguesDatabase` | 0 of 84 | None showed. [One was fixed](bugs/a-withheld-save-forgot-the-file-that-had-its-bytes.md) before |
+| `TestServerIsWholeBeforeItIsReady/rotten_index` | 0 of 240, and 2 of 60 with ten copies on two cores | Both in its setup, before any rot: a starved server was silent for 3 s, and the test stores its blocks with no second try. Not changed |
+| `TestAStopCanBeClearedOnceItsDeviceHasLostTheFolder` | 0 of 30 | None showed, since it waits out an election |
+| `TestAnyServerCanBeCutOffEitherWayOrSlowed/mute` | 0 of 30 | None showed |
