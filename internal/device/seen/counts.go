@@ -11,7 +11,7 @@ type counts struct {
 	unsure []*Program
 	// written has what a shell's job has written, by path and by file. That binds it only once it takes a count, which would otherwise pass for a reading.
 	written map[uint64]Record
-	// behind has the paths at which that has made it stale, until one of its commands reads the text.
+	// behind has the paths and files on which that has made it stale, until one of its commands reads the text.
 	behind map[uint64]bool
 	// writers are the shells that know no more than that, on the same condition as unsure.
 	writers map[*Program]Record
@@ -58,7 +58,7 @@ func (p *Program) recallWritten(l listener, t Target) {
 func (p *Program) bind(t Target, written Record) {
 	p.put(t, written)
 	if p.counts.set(t.Path, false) && written.Content != t.Content {
-		p.counts.behind[t.Path] = true
+		p.counts.behind[t.Path], p.counts.behind[t.File] = true, true
 	}
 }
 
@@ -80,7 +80,8 @@ func (p *Program) noteTaking(t Target) {
 		if !q.info.IsShell {
 			continue
 		}
-		if q.counts.behind[t.Path] && !p.info.Summarises { // It is as if it had never counted.
+		if (q.counts.behind[t.Path] || q.counts.behind[t.File]) && !p.info.Summarises { // It is as if it had never counted.
+			delete(q.counts.behind, t.File)
 			if delete(q.counts.behind, t.Path); q != p {
 				q.Forget(t)
 			}
