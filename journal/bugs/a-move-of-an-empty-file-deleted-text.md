@@ -5,4 +5,5 @@
 - **Cause:** empty files were never tied to their copies, since all have the same bytes.
 - **Fix:** they are tied if one program read the first and made the second, under the same name.
 - **Wrong guess:** that the name would do. A second tester ran `grep -r` over a package and touched an `__init__.py` in another folder, and `rm -r` of the package then counted as a move.
+  Two `.lock` files of one job did the same, so an empty file ties no directories.
 - **Test:** `TestAMoveOfAnEmptyFileSparesWhatAColleagueWroteInIt`, and a script of `issues/moves-of-empty-files`.

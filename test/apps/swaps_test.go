@@ -19,7 +19,7 @@ func TestAJobDeletesOnlyWhatItHasCopiedWhereverItHasMovedThat(t *testing.T) {
 		{`tar cf $OUTSIDE/$d.tar $d`, `mv $d $d-done; rm -r $d-done`, true},
 		{`cp $d/page $OUTSIDE/$d`, `mv $d/page $d/done; rm $d/done`, true},
 		{`cp -a $d $OUTSIDE/$d`, `cp -a $d $OUTSIDE/$d-again; mv $d $d-done; rm -r $d-done`, false},
-		{`cp -a $d $d.new`, `diff -r $d $d.new | wc -l || true; mv $d $d.old; mv $d.new $d; rm -r $d.old`, true},
+		{`tar cf $OUTSIDE/$d.tar $d`, `cat $d/page | gzip >$d/page.gz; rm $d/page`, false},
 		{`tail -n 1 $d/page | grep -q END || true`, `mv $d/page $d/job; gzip -k $d/job; rm $d/job`, false},
 		{`cp $d/page $OUTSIDE/$d`, `mv $d/page $d/job; gzip -k $d/job; rm $d/job`, false},
 		{`true`, `mv $d $d-done; rm -r $d-done`, false},

@@ -201,7 +201,7 @@ func (m Moves) review(original, copied tree.File, r *record) bool {
 	if r.IsUnsure = r.IsUnsure && !saved.isComparable(r.Copied); r.IsUnsure {
 		return true
 	}
-	if !r.Link.ByRename && isNamesake && wasUnsure {
+	if !r.Link.ByRename && isNamesake && wasUnsure && r.Copied.Size > 0 {
 		m.tieDirectories(original, copied, *r)
 	}
 	if r.Link.ByRename || !original.Exists() {

@@ -156,10 +156,10 @@ func (t *Table) noteMovedAway(from Target) {
 	}
 }
 
-// noteCopier keeps the last copy of a file by each of a few batches, until that batch takes the file in again. A diff, or a look through a pipe, does not.
+// noteCopier keeps the last copy of a file by each of a few batches, until that batch reads the file again.
 func (p *Program) noteCopier(t Target) {
 	copiers, had := p.table.copiers.Peek(t.File)
-	if !p.info.Copies && (!had || p.info.ShowsText || p.outlet() == piped) {
+	if !p.info.Copies && !had {
 		return
 	}
 	if copiers = slices.DeleteFunc(copiers, func(old reading) bool { return old.reader.isInBatchOf(p) }); p.info.Copies {
