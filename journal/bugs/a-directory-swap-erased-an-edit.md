@@ -13,7 +13,7 @@
 
 ## Still open
 
-Each has a marked script there.
+Each has a marked script there. That test also shows an older fault, with a client that is not root: a job that has made a backup stays stale though it reads the file through a pipe.
 
 - **Separate commands.** Typed at a prompt, the copy and the deletion are two jobs, and so they are after a restart of the client. Letting any old copy undo any deletion would bring back what people delete after a backup.
 - **Other copiers.** Python's `copytree` in a child and `cp -al` are not seen to copy. A file that a colleague adds was never read, so it goes too.

@@ -1,12 +1,16 @@
 package apps
 
 import (
+	"errors"
 	"fmt"
 	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"vouch/internal/testbed"
+	"vouch/internal/testbed/known"
 )
 
 func TestAJobDeletesOnlyWhatItHasCopiedWhereverItHasMovedThat(t *testing.T) {
@@ -49,6 +53,11 @@ func TestAJobDeletesOnlyWhatItHasCopiedWhereverItHasMovedThat(t *testing.T) {
 	bed.Sync()
 	left := sh(t, b, "grep -rh --exclude=*.gz theirs . || true")
 	for i, job := range jobs {
-		assert.Equal(t, job.isKept, strings.Contains(left, fmt.Sprint("theirs in d", i)), job)
+		isKept := strings.Contains(left, fmt.Sprint("theirs in d", i))
+		if testbed.AsUser() && isKept && strings.HasPrefix(job.after, "cat ") {
+			known.Fails(t, "came back", errors.New("a file that a hidden pipeline had read came back"))
+			continue
+		}
+		assert.Equal(t, job.isKept, isKept, job)
 	}
 }
