@@ -39,6 +39,8 @@ func (a *Admin) Recover(ctx context.Context, tell func(string)) error {
 	stopped := leaderless(a.Meta.Map(), statuses)
 	if len(stopped) == 0 && a.isUnvouched(ctx) {
 		return a.Meta.Record(ctx, &wire.AuditNote{Action: "go on without the block servers' word, accepting loss", GoingBack: true})
+	} else if len(stopped) == 0 && !a.isClosed(ctx) && a.owesRepeat(ctx) {
+		return nil
 	} else if len(stopped) == 0 && !a.isClosed(ctx) {
 		return errors.New("no group is waiting for a missing disk; see 'vouch admin cluster status'")
 	}
@@ -77,6 +79,12 @@ func (a *Admin) Recover(ctx context.Context, tell func(string)) error {
 func (a *Admin) isClosed(ctx context.Context) bool {
 	overview, err := a.Meta.Overview(ctx)
 	return err != nil || overview.Alarms.GetClosed()
+}
+
+// owesRepeat reports a recovery that no Repeat has yet followed to its end.
+func (a *Admin) owesRepeat(ctx context.Context) bool {
+	overview, _ := a.Meta.Overview(ctx) // The alarm then stays.
+	return overview.GetAlarms().GetUnrepeated()
 }
 
 // isUnvouched tries a change that does nothing.

@@ -49,6 +49,9 @@ func (a *Admin) Repeat(ctx context.Context, homes, waived []string, tell func(st
 			return cmp.Or(failures, ctx.Err())
 		}
 	}
+	if a.owesRepeat(ctx) { // An order that has failed is named, and is not for the recovery to mend.
+		failures = errors.Join(failures, a.Meta.Record(ctx, &wire.AuditNote{Action: "finish the recovery", Repeated: true}))
+	}
 	if failures == nil && errors.Is(unread, decisions.ErrDamaged) {
 		return fmt.Errorf("%w; %w", unread, errOnlyUnread)
 	}

@@ -14,9 +14,10 @@ func (r *Report) judgeGoingBack(alarms *wire.Alarms, known bool) {
 		r.add(Rollbacks, device, "the servers have lost %s, says %s, as when all their disks are rolled back. "+
 			"Run 'vouch admin decisions repeat', redo other changes as after a restore, and then run 'vouch admin device clear %[2]s'", lost, told.Device)
 	}
-	if alarms.GetClosed() {
+	if alarms.GetClosed() || alarms.GetUnrepeated() {
 		r.Counts[Rollbacks] = Exactly(1)
-		r.add(Rollbacks, "", "a recovery has not finished, and no device gets in until it has. Run 'vouch admin cluster recover --accept-loss' again")
+		r.add(Rollbacks, "", "a recovery has not finished, so devices may be kept out and lost decisions unrepeated. "+
+			"Run 'vouch admin cluster recover --accept-loss' again, from an administrator's directory")
 	}
 	if since := alarms.GetUnkeptSinceNs(); since != 0 {
 		r.Counts[UnkeptDecisions] = Exactly(1)

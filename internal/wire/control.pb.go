@@ -2768,6 +2768,7 @@ type AuditNote struct {
 	Device        string                 `protobuf:"bytes,80,opt,name=device,proto3" json:"device,omitempty"`                        // If set, it is welcomed again, so that it retries deferred work.
 	GoingBack     bool                   `protobuf:"varint,2,opt,name=going_back,json=goingBack,proto3" json:"going_back,omitempty"` // Shards are about to be recovered, so devices are to check what was lost, as after a restore.
 	Reopens       bool                   `protobuf:"varint,4,opt,name=reopens,proto3" json:"reopens,omitempty"`                      // A recovery has repeated the decisions on access that it found.
+	Repeated      bool                   `protobuf:"varint,5,opt,name=repeated,proto3" json:"repeated,omitempty"`                    // And now all the others.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2833,6 +2834,13 @@ func (x *AuditNote) GetGoingBack() bool {
 func (x *AuditNote) GetReopens() bool {
 	if x != nil {
 		return x.Reopens
+	}
+	return false
+}
+
+func (x *AuditNote) GetRepeated() bool {
+	if x != nil {
+		return x.Repeated
 	}
 	return false
 }
@@ -3079,6 +3087,7 @@ type Alarms struct {
 	Frozen        []string               `protobuf:"bytes,81,rep,name=frozen,proto3" json:"frozen,omitempty"`
 	Rollback      *Rollback              `protobuf:"bytes,82,opt,name=rollback,proto3" json:"rollback,omitempty"`
 	Closed        bool                   `protobuf:"varint,83,opt,name=closed,proto3" json:"closed,omitempty"`                                       // As in ControlState.
+	Unrepeated    bool                   `protobuf:"varint,84,opt,name=unrepeated,proto3" json:"unrepeated,omitempty"`                               // Likewise.
 	UnkeptSinceNs int64                  `protobuf:"varint,150,opt,name=unkept_since_ns,json=unkeptSinceNs,proto3" json:"unkept_since_ns,omitempty"` // The time of the first decision that is overdue beside the backups, if any.
 	Holding       *uint64                `protobuf:"varint,130,opt,name=holding,proto3,oneof" json:"holding,omitempty"`                              // Devices that hold files. Unset until every metadata server can store those.
 	Held          []*HeldFiles           `protobuf:"bytes,131,rep,name=held,proto3" json:"held,omitempty"`                                           // Longest first, each with its first file.
@@ -3175,6 +3184,13 @@ func (x *Alarms) GetRollback() *Rollback {
 func (x *Alarms) GetClosed() bool {
 	if x != nil {
 		return x.Closed
+	}
+	return false
+}
+
+func (x *Alarms) GetUnrepeated() bool {
+	if x != nil {
+		return x.Unrepeated
 	}
 	return false
 }
@@ -4007,14 +4023,15 @@ const file_control_proto_rawDesc = "" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x17\n" +
 	"\atime_ns\x18\x02 \x01(\x03R\x06timeNs\x12\x14\n" +
 	"\x05actor\x18\x03 \x01(\tR\x05actor\x12\x18\n" +
-	"\aactions\x18\x04 \x03(\tR\aactions\"\x84\x01\n" +
+	"\aactions\x18\x04 \x03(\tR\aactions\"\xa0\x01\n" +
 	"\tAuditNote\x12\x16\n" +
 	"\x06action\x18\x01 \x01(\tR\x06action\x12\x0e\n" +
 	"\x02id\x18\x03 \x01(\fR\x02id\x12\x16\n" +
 	"\x06device\x18P \x01(\tR\x06device\x12\x1d\n" +
 	"\n" +
 	"going_back\x18\x02 \x01(\bR\tgoingBack\x12\x18\n" +
-	"\areopens\x18\x04 \x01(\bR\areopens\"\x9b\x01\n" +
+	"\areopens\x18\x04 \x01(\bR\areopens\x12\x1a\n" +
+	"\brepeated\x18\x05 \x01(\bR\brepeated\"\x9b\x01\n" +
 	"\bOverview\x12%\n" +
 	"\x06totals\x18\x01 \x01(\v2\r.vouch.TotalsR\x06totals\x12-\n" +
 	"\adamaged\x18\x02 \x03(\v2\x13.vouch.DeviceHealthR\adamaged\x12\x12\n" +
@@ -4033,7 +4050,7 @@ const file_control_proto_rawDesc = "" +
 	"\brepaired\x18\x03 \x01(\x04R\brepaired\x12 \n" +
 	"\flast_time_ns\x18\x04 \x01(\x03R\n" +
 	"lastTimeNs\x12\x12\n" +
-	"\x04sick\x18\x05 \x01(\bR\x04sick\"\xaf\x03\n" +
+	"\x04sick\x18\x05 \x01(\bR\x04sick\"\xcf\x03\n" +
 	"\x06Alarms\x12\x16\n" +
 	"\x06losing\x18\x01 \x01(\x04R\x06losing\x12'\n" +
 	"\x04lost\x18\x02 \x03(\v2\x13.vouch.DeviceHealthR\x04lost\x12\x1a\n" +
@@ -4043,7 +4060,10 @@ const file_control_proto_rawDesc = "" +
 	"\ffrozen_count\x18P \x01(\x04R\vfrozenCount\x12\x16\n" +
 	"\x06frozen\x18Q \x03(\tR\x06frozen\x12+\n" +
 	"\brollback\x18R \x01(\v2\x0f.vouch.RollbackR\brollback\x12\x16\n" +
-	"\x06closed\x18S \x01(\bR\x06closed\x12'\n" +
+	"\x06closed\x18S \x01(\bR\x06closed\x12\x1e\n" +
+	"\n" +
+	"unrepeated\x18T \x01(\bR\n" +
+	"unrepeated\x12'\n" +
 	"\x0funkept_since_ns\x18\x96\x01 \x01(\x03R\runkeptSinceNs\x12\x1e\n" +
 	"\aholding\x18\x82\x01 \x01(\x04H\x00R\aholding\x88\x01\x01\x12%\n" +
 	"\x04held\x18\x83\x01 \x03(\v2\x10.vouch.HeldFilesR\x04heldB\n" +

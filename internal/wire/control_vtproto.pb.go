@@ -1004,6 +1004,7 @@ func (m *AuditNote) CloneVT() *AuditNote {
 	r.Device = m.Device
 	r.GoingBack = m.GoingBack
 	r.Reopens = m.Reopens
+	r.Repeated = m.Repeated
 	if rhs := m.Id; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -1100,6 +1101,7 @@ func (m *Alarms) CloneVT() *Alarms {
 	r.FrozenCount = m.FrozenCount
 	r.Rollback = m.Rollback.CloneVT()
 	r.Closed = m.Closed
+	r.Unrepeated = m.Unrepeated
 	r.UnkeptSinceNs = m.UnkeptSinceNs
 	if rhs := m.Lost; rhs != nil {
 		tmpContainer := make([]*DeviceHealth, len(rhs))
@@ -2707,6 +2709,9 @@ func (this *AuditNote) EqualVT(that *AuditNote) bool {
 	if this.Reopens != that.Reopens {
 		return false
 	}
+	if this.Repeated != that.Repeated {
+		return false
+	}
 	if this.Device != that.Device {
 		return false
 	}
@@ -2892,6 +2897,9 @@ func (this *Alarms) EqualVT(that *Alarms) bool {
 		return false
 	}
 	if this.Closed != that.Closed {
+		return false
+	}
+	if this.Unrepeated != that.Unrepeated {
 		return false
 	}
 	if p, q := this.Holding, that.Holding; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
@@ -5711,6 +5719,16 @@ func (m *AuditNote) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x82
 	}
+	if m.Repeated {
+		i--
+		if m.Repeated {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.Reopens {
 		i--
 		if m.Reopens {
@@ -6003,6 +6021,18 @@ func (m *Alarms) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x8
 		i--
 		dAtA[i] = 0x90
+	}
+	if m.Unrepeated {
+		i--
+		if m.Unrepeated {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0xa0
 	}
 	if m.Closed {
 		i--
@@ -7597,6 +7627,9 @@ func (m *AuditNote) SizeVT() (n int) {
 	if m.Reopens {
 		n += 2
 	}
+	if m.Repeated {
+		n += 2
+	}
 	l = len(m.Device)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -7727,6 +7760,9 @@ func (m *Alarms) SizeVT() (n int) {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.Closed {
+		n += 3
+	}
+	if m.Unrepeated {
 		n += 3
 	}
 	if m.Holding != nil {
@@ -14401,6 +14437,26 @@ func (m *AuditNote) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Reopens = bool(v != 0)
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Repeated", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Repeated = bool(v != 0)
 		case 80:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Device", wireType)
@@ -15218,6 +15274,26 @@ func (m *Alarms) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Closed = bool(v != 0)
+		case 84:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Unrepeated", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Unrepeated = bool(v != 0)
 		case 130:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Holding", wireType)
@@ -23156,6 +23232,26 @@ func (m *AuditNote) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Reopens = bool(v != 0)
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Repeated", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Repeated = bool(v != 0)
 		case 80:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Device", wireType)
@@ -23985,6 +24081,26 @@ func (m *Alarms) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Closed = bool(v != 0)
+		case 84:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Unrepeated", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Unrepeated = bool(v != 0)
 		case 130:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Holding", wireType)

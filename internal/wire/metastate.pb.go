@@ -1328,6 +1328,7 @@ type ControlState struct {
 	Totals        *Totals                `protobuf:"bytes,3,opt,name=totals,proto3" json:"totals,omitempty"`
 	Era           uint64                 `protobuf:"varint,4,opt,name=era,proto3" json:"era,omitempty"`                       // As in the last Recovery.
 	Closed        bool                   `protobuf:"varint,5,opt,name=closed,proto3" json:"closed,omitempty"`                 // No device gets in, since a recovery may have lost its revocation and has yet to repeat that.
+	Unrepeated    bool                   `protobuf:"varint,6,opt,name=unrepeated,proto3" json:"unrepeated,omitempty"`         // A recovery has reopened it, and has yet to repeat the orders on files.
 	Restored      uint64                 `protobuf:"varint,90,opt,name=restored,proto3" json:"restored,omitempty"`            // As in Grant.
 	Recoveries    []uint64               `protobuf:"varint,91,rep,packed,name=recoveries,proto3" json:"recoveries,omitempty"` // As in Grant, unless a restore has left another number last.
 	unknownFields protoimpl.UnknownFields
@@ -1395,6 +1396,13 @@ func (x *ControlState) GetEra() uint64 {
 func (x *ControlState) GetClosed() bool {
 	if x != nil {
 		return x.Closed
+	}
+	return false
+}
+
+func (x *ControlState) GetUnrepeated() bool {
+	if x != nil {
+		return x.Unrepeated
 	}
 	return false
 }
@@ -1608,13 +1616,16 @@ const file_metastate_proto_rawDesc = "" +
 	"\bRecovery\x12\x10\n" +
 	"\x03era\x18\x01 \x01(\x04R\x03era\x12#\n" +
 	"\x03map\x18\x02 \x01(\v2\x11.vouch.ClusterMapR\x03map\x12\x16\n" +
-	"\x06closes\x18\x03 \x01(\bR\x06closes\"\xcd\x01\n" +
+	"\x06closes\x18\x03 \x01(\bR\x06closes\"\xed\x01\n" +
 	"\fControlState\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12%\n" +
 	"\x06totals\x18\x03 \x01(\v2\r.vouch.TotalsR\x06totals\x12\x10\n" +
 	"\x03era\x18\x04 \x01(\x04R\x03era\x12\x16\n" +
-	"\x06closed\x18\x05 \x01(\bR\x06closed\x12\x1a\n" +
+	"\x06closed\x18\x05 \x01(\bR\x06closed\x12\x1e\n" +
+	"\n" +
+	"unrepeated\x18\x06 \x01(\bR\n" +
+	"unrepeated\x12\x1a\n" +
 	"\brestored\x18Z \x01(\x04R\brestored\x12\x1e\n" +
 	"\n" +
 	"recoveries\x18[ \x03(\x04R\n" +

@@ -392,6 +392,7 @@ func (m *ControlState) CloneVT() *ControlState {
 	r.Totals = m.Totals.CloneVT()
 	r.Era = m.Era
 	r.Closed = m.Closed
+	r.Unrepeated = m.Unrepeated
 	r.Restored = m.Restored
 	if rhs := m.Recoveries; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
@@ -1021,6 +1022,9 @@ func (this *ControlState) EqualVT(that *ControlState) bool {
 		return false
 	}
 	if this.Closed != that.Closed {
+		return false
+	}
+	if this.Unrepeated != that.Unrepeated {
 		return false
 	}
 	if this.Restored != that.Restored {
@@ -2481,6 +2485,16 @@ func (m *ControlState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xd0
 	}
+	if m.Unrepeated {
+		i--
+		if m.Unrepeated {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x30
+	}
 	if m.Closed {
 		i--
 		if m.Closed {
@@ -3065,6 +3079,9 @@ func (m *ControlState) SizeVT() (n int) {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Era))
 	}
 	if m.Closed {
+		n += 2
+	}
+	if m.Unrepeated {
 		n += 2
 	}
 	if m.Restored != 0 {
@@ -6852,6 +6869,26 @@ func (m *ControlState) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Closed = bool(v != 0)
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Unrepeated", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Unrepeated = bool(v != 0)
 		case 90:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Restored", wireType)
@@ -10747,6 +10784,26 @@ func (m *ControlState) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Closed = bool(v != 0)
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Unrepeated", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Unrepeated = bool(v != 0)
 		case 90:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Restored", wireType)

@@ -750,6 +750,7 @@ type PartyDetail struct {
 	Devices       []*Device              `protobuf:"bytes,3,rep,name=devices,proto3" json:"devices,omitempty"`                               // A user's.
 	DeviceGrants  []*DeviceGrant         `protobuf:"bytes,4,rep,name=device_grants,json=deviceGrants,proto3" json:"device_grants,omitempty"` // Those devices' own.
 	Deactivated   bool                   `protobuf:"varint,5,opt,name=deactivated,proto3" json:"deactivated,omitempty"`                      // The user is disabled, and by the provider's word.
+	Overruled     bool                   `protobuf:"varint,6,opt,name=overruled,proto3" json:"overruled,omitempty"`                          // The user is disabled by an administrator's word that was lost and repeated, and so came after any deactivation that is stored.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -815,6 +816,13 @@ func (x *PartyDetail) GetDeviceGrants() []*DeviceGrant {
 func (x *PartyDetail) GetDeactivated() bool {
 	if x != nil {
 		return x.Deactivated
+	}
+	return false
+}
+
+func (x *PartyDetail) GetOverruled() bool {
+	if x != nil {
+		return x.Overruled
 	}
 	return false
 }
@@ -1002,13 +1010,14 @@ const file_people_proto_rawDesc = "" +
 	"\x02of\x18\x03 \x01(\v2\f.vouch.PartyR\x02of\"P\n" +
 	"\tPartyList\x12&\n" +
 	"\aparties\x18\x01 \x03(\v2\f.vouch.PartyR\aparties\x12\x1b\n" +
-	"\tnext_page\x18\x02 \x01(\fR\bnextPage\"\xdb\x01\n" +
+	"\tnext_page\x18\x02 \x01(\fR\bnextPage\"\xf9\x01\n" +
 	"\vPartyDetail\x12\"\n" +
 	"\x05party\x18\x01 \x01(\v2\f.vouch.PartyR\x05party\x12$\n" +
 	"\x06grants\x18\x02 \x03(\v2\f.vouch.GrantR\x06grants\x12'\n" +
 	"\adevices\x18\x03 \x03(\v2\r.vouch.DeviceR\adevices\x127\n" +
 	"\rdevice_grants\x18\x04 \x03(\v2\x12.vouch.DeviceGrantR\fdeviceGrants\x12 \n" +
-	"\vdeactivated\x18\x05 \x01(\bR\vdeactivated\"I\n" +
+	"\vdeactivated\x18\x05 \x01(\bR\vdeactivated\x12\x1c\n" +
+	"\toverruled\x18\x06 \x01(\bR\toverruled\"I\n" +
 	"\vDeviceGrant\x12\x16\n" +
 	"\x06device\x18\x01 \x01(\tR\x06device\x12\"\n" +
 	"\x05grant\x18\x02 \x01(\v2\f.vouch.GrantR\x05grant\"\x1d\n" +

@@ -218,6 +218,7 @@ func (m *PartyDetail) CloneVT() *PartyDetail {
 	r := new(PartyDetail)
 	r.Party = m.Party.CloneVT()
 	r.Deactivated = m.Deactivated
+	r.Overruled = m.Overruled
 	if rhs := m.Grants; rhs != nil {
 		tmpContainer := make([]*Grant, len(rhs))
 		for k, v := range rhs {
@@ -624,6 +625,9 @@ func (this *PartyDetail) EqualVT(that *PartyDetail) bool {
 		}
 	}
 	if this.Deactivated != that.Deactivated {
+		return false
+	}
+	if this.Overruled != that.Overruled {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1244,6 +1248,16 @@ func (m *PartyDetail) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Overruled {
+		i--
+		if m.Overruled {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x30
+	}
 	if m.Deactivated {
 		i--
 		if m.Deactivated {
@@ -1641,6 +1655,9 @@ func (m *PartyDetail) SizeVT() (n int) {
 		}
 	}
 	if m.Deactivated {
+		n += 2
+	}
+	if m.Overruled {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -3272,6 +3289,26 @@ func (m *PartyDetail) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Deactivated = bool(v != 0)
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Overruled", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Overruled = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5104,6 +5141,26 @@ func (m *PartyDetail) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Deactivated = bool(v != 0)
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Overruled", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Overruled = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

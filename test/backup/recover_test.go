@@ -122,7 +122,9 @@ func TestARecoveryAdmitsNoDeviceUntilItHasRepeatedRevocations(t *testing.T) {
 			bed.Restart(ana.Name)
 			ana.Write("after", "content")
 			ana.Wait()
-			require.NotContains(t, bed.RunAdmin("cluster", "status").Stdout, "has not finished")
+			require.Contains(t, bed.RunAdmin("cluster", "status").Stderr, "has not finished", "orders on files are still to be repeated")
+			bed.RunAdmin("cluster", "recover", "--accept-loss").OK()
+			require.NotContains(t, bed.RunAdmin("cluster", "status").Stderr, "has not finished")
 		})
 	}
 }

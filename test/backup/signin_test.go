@@ -129,14 +129,20 @@ func TestTheProviderCanEndOnlyItsOwnDeactivationAfterARestore(t *testing.T) {
 	isActiveAfter := func(id, change string) bool {
 		return send("PATCH", "/"+id, `{"schemas": ["urn:ietf:params:scim:api:messages:2.0:PatchOp"], "Operations": [{"op": "replace", "value": {`+change+`}}]}`).Active
 	}
-	ana, ben := add("ana"), add("ben")
+	ana, ben, cleo := add("ana"), add("ben"), add("cleo")
+	require.False(t, isActiveAfter(cleo, `"active": false`))
 	take(bed, archive)
+	require.True(t, isActiveAfter(cleo, `"active": true`))
 	require.False(t, isActiveAfter(ana, `"active": false`))
-	bed.RunAdmin("user", "disable", "ben").OK()
+	bed.RunAdmin("user", "disable", "ben", "cleo").OK()
 
 	beginRestore(t, bed, archive)
 	bed.RunAdmin("restore", "load", archive).OK()
 	require.False(t, isActiveAfter(ana, `"displayName": "Ana"`))
 	require.True(t, isActiveAfter(ana, `"active": true`))
-	require.False(t, isActiveAfter(ben, `"active": true`))
+	for _, user := range []string{ben, cleo} {
+		require.False(t, isActiveAfter(user, `"active": true`))
+		require.False(t, isActiveAfter(user, `"active": false`))
+		require.True(t, isActiveAfter(user, `"active": true`))
+	}
 }

@@ -65,7 +65,23 @@ func TestNoUnsentTwinBringsAPurgedFileBack(t *testing.T) {
 			m.write("pay", "figures, and more")
 			time.Sleep(time.Minute)
 			saveAside(m, "clean")
-		}, tree{}, 0},
+		}, tree{}, 1},
+		"copies of an edit": {func(m *member) {
+			for _, name := range []string{"pay", "pay.new", "tmp-pay", "pay-public"} {
+				m.write(name, "clean")
+			}
+		}, tree{"pay.new": "clean", "tmp-pay": "clean", "pay-public": "clean"}, 0},
+		"a copy that sounds like a backup": {func(m *member) { m.write("old-pay", m.read("pay")) }, tree{}, 1},
+		"a backup that was deleted": {func(m *member) {
+			saveAside(m, "clean")
+			time.Sleep(time.Minute)
+			m.remove("pay.bak")
+		}, tree{}, 1},
+		"a copy that was cleaned": {func(m *member) {
+			m.write("mine", m.read("pay"))
+			time.Sleep(time.Minute)
+			m.write("mine", "clean")
+		}, tree{"mine": "clean"}, 1},
 		"a copy":                  {func(m *member) { m.write("mine", m.read("pay")) }, tree{}, 1},
 		"a copy of a deleted one": {func(m *member) { m.write("mine", m.read("pay")); m.remove("pay") }, tree{}, 1},
 		"a hard link":             {func(m *member) { require.NoError(m.t, m.tryLink("pay", "mine")) }, tree{}, 0},
@@ -84,8 +100,14 @@ func TestNoUnsentTwinBringsAPurgedFileBack(t *testing.T) {
 					if by == "snapshot" {
 						s.meta.Apply(&wire.ShardCommand{Usage: &wire.UsageCommand{Folder: folderID, DropThrough: 2}})
 					}
+					purgedAt := len(s.log)
 					b.connect()
 					settle(a, b)
+					for _, update := range s.log[purgedAt:] {
+						for _, r := range update.Revisions {
+							require.NotEqual(t, uint64(len("figures")), r.Content.GetSize(), "history has it")
+						}
+					}
 					require.Equal(t, c.synced, requireSame(a, b))
 					require.Equal(t, c.synced, b.plainTree())
 					require.EqualValues(t, c.quarantined, b.Status().Quarantined)

@@ -78,9 +78,9 @@ func (v forStopped) TakeBack(shared *tree.Folder, ops []tree.Op) (offered [][]by
 	return offered
 }
 
-func (v forStopped) GiveUp(o tree.Op, aside *entry.Aside) {
+func (v view) GiveUp(o tree.Op, aside *entry.Aside) {
 	o.State = outbox.Failing
-	v.c.errands.Add(&errand.Errand{Aside: aside, Version: v.BytesOf(o), Then: func() { v.c.unwind(ownOp(o)) }})
+	v.c.errands.Add(&errand.Errand{Aside: aside, Version: v.c.bytesOf(ownOp(o)), Then: func() { v.c.unwind(ownOp(o)) }})
 }
 
 func (c *Core) retryDeferred() {

@@ -27,6 +27,8 @@ type Core interface {
 	Drop(tree.Key)
 	// SetAsideSince quarantines the unsent saves, draft and journals that a file has gained since a time. The core is locked.
 	SetAsideSince(_ tree.Key, timeNs int64, reason string)
+	// GiveUp takes one save out of the queue, once it is in quarantine. The core is locked.
+	GiveUp(tree.Op, *entry.Aside)
 	// FinishErrands returns once all that is on its way to quarantine is there. The core is not locked.
 	FinishErrands() error
 }
@@ -132,8 +134,8 @@ func (p Purger) Take(folder uint64, purges []*wire.Purge) error {
 				p.Core.SetAsideSince(e.Key, purge.TimeNs, savedBetween)
 			} else {
 				d.paths[within] = true
-				p.takeTwins(d, purge, e, unsent)
 			}
+			p.takeTwins(d, purge, e, unsent)
 			p.Core.Drop(e.Key)
 		}
 		for _, k := range offshoots[purge.File] {
@@ -164,9 +166,14 @@ func (p Purger) stemOf(e tree.File) uint64 {
 	return e.Continues
 }
 
-// survey lists such entries by that file, and the files that the servers have yet to hear of by their content. The core is not locked.
+// survey lists such entries by that file, and the files with unsent saves by those contents. The core is not locked.
 func (p Purger) survey(folder uint64) (offshoots map[uint64][]tree.Key, unsent map[entry.ContentKey][]tree.Key) {
 	offshoots, unsent = map[uint64][]tree.Key{}, map[entry.ContentKey][]tree.Key{}
+	note := func(k tree.Key, c *wire.Content) {
+		if c.GetSize() > 0 {
+			unsent[entry.KeyOf(c)] = append(unsent[entry.KeyOf(c)], k)
+		}
+	}
 	for _, f := range tree.AllFolders(p.Core) {
 		if f.Id != folder {
 			continue
@@ -175,9 +182,13 @@ func (p Purger) survey(folder uint64) (offshoots map[uint64][]tree.Key, unsent m
 			if stem := p.stemOf(e); stem != 0 {
 				offshoots[stem] = append(offshoots[stem], e.Key)
 			}
-			if isUnsentFile(e) {
-				content := entry.KeyOf(e.Saved.Content)
-				unsent[content] = append(unsent[content], e.Key)
+			if e.Remote == nil {
+				note(e.Key, e.Saved.GetContent())
+			}
+		})
+		p.Core.Locked(func() { // A deleted file may have only its ops.
+			for o := range p.Core.Queue(f, 0) {
+				note(o.Key(), o.Op.Content)
 			}
 		})
 	}

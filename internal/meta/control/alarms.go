@@ -103,7 +103,7 @@ func record(r kv.Reader, device *wire.Device, nowNs int64) *wire.DeviceRecord {
 // Overview returns the totals, and the devices whose records are worst.
 func Overview(r kv.Reader, now time.Time) (_ *wire.Overview, err error) {
 	defer kv.Catch(&err)
-	alarms := &wire.Alarms{Closed: loadState(r).Closed}
+	alarms := &wire.Alarms{Closed: loadState(r).Closed, Unrepeated: loadState(r).Unrepeated}
 	overview := &wire.Overview{Totals: loadState(r).Totals, Alarms: alarms}
 	kv.Scan(r, kv.Table(healthTag), kv.Table(healthTag).End(), func(key, value []byte) bool {
 		if h := kv.Decode[wire.DeviceHealth](key, value); current(h.LastTimeNs, now.UnixNano()) {

@@ -28,7 +28,7 @@ func Restored(entries iter.Seq[pages.Entry], restore *wire.Restore) iter.Seq[pag
 				continue
 			case stateTag:
 				state := kv.Decode[wire.ControlState](e.Key, e.Value)
-				state.Restored, state.Closed = restore.Number, false
+				state.Restored, state.Closed, state.Unrepeated = restore.Number, false, false
 				e.Value, _ = state.MarshalVT() // It cannot fail.
 			case deviceTag:
 				device := kv.Decode[wire.Device](e.Key, e.Value)

@@ -55,5 +55,6 @@ func (m *machine) note(note *wire.AuditNote) {
 		m.goBack()
 	}
 	m.state.Closed = m.state.Closed && !note.Reopens
+	m.state.Unrepeated = note.Reopens && m.command.Format >= formats.Closing || m.state.Unrepeated && !note.Repeated
 	m.record(m.command.Actor, []string{note.Action}, changed)
 }

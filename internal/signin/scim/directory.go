@@ -130,12 +130,12 @@ func (d directory) Create(r *http.Request, values scim.ResourceAttributes) (_ sc
 	return d.describe(r, made.Party)
 }
 
-// lastGiven returns a party as the provider left it. A restore repeats a deactivation, but not the attributes that came with it.
+// lastGiven returns a party as the provider left it. A restore repeats the last disabling, but no attributes.
 func (d directory) lastGiven(ctx context.Context, id string) (*wire.Party, error) {
 	detail, err := d.admin.Meta.Party(ctx, partyWith(d.kind, id))
-	if detail.GetDeactivated() {
+	if detail.GetDeactivated() || detail.GetOverruled() {
 		values := d.valuesOf(detail.Party)
-		values["active"] = false
+		values["active"] = !detail.Deactivated
 		detail.Party.Profile = d.partyOf(0, values).Profile
 	}
 	return detail.GetParty(), err
