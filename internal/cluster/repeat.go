@@ -76,11 +76,18 @@ func (a *Admin) gatherDecisions(ctx context.Context, homes []string) (all []*wir
 		return nil, nil, nil, err
 	}
 	for _, dir := range keeping.Directories {
-		kept, ended := unlessHung(ctx, mountPatience, func() []*wire.Decision {
-			kept, _ := a.copyIn(string(dir)).Read() // It may be another machine's.
-			return kept
+		type reading struct {
+			all []*wire.Decision
+			err error
+		}
+		kept, ended := unlessHung(ctx, mountPatience, func() (r reading) {
+			r.all, r.err = a.copyIn(string(dir)).Read()
+			return r
 		})
-		if all = append(all, kept...); !ended {
+		if errors.Is(kept.err, decisions.ErrDamaged) && !slices.Contains(homes, string(dir)) { // Any other failure may mean that it is another machine's.
+			failures = errors.Join(failures, kept.err)
+		}
+		if all = append(all, kept.all...); !ended {
 			a.Warn(fmt.Sprintf("%s does not answer. Once it does, run 'vouch admin decisions repeat' on it.", dir))
 		}
 	}

@@ -31,6 +31,7 @@ type Usage struct {
 	FileBytes     uint64                 `protobuf:"varint,2,opt,name=file_bytes,json=fileBytes,proto3" json:"file_bytes,omitempty"`       // The sum of their sizes.
 	StoredBytes   uint64                 `protobuf:"varint,3,opt,name=stored_bytes,json=storedBytes,proto3" json:"stored_bytes,omitempty"` // The distinct blocks of every retained revision.
 	UploadBytes   uint64                 `protobuf:"varint,4,opt,name=upload_bytes,json=uploadBytes,proto3" json:"upload_bytes,omitempty"` // Blocks that await a commit. Counted only under a quota.
+	SaveBytes     uint64                 `protobuf:"varint,9,opt,name=save_bytes,json=saveBytes,proto3" json:"save_bytes,omitempty"`       // Those of them that a finished save names.
 	Quota         uint64                 `protobuf:"varint,5,opt,name=quota,proto3" json:"quota,omitempty"`                                // Zero is none.
 	Uncounted     uint64                 `protobuf:"varint,6,opt,name=uncounted,proto3" json:"uncounted,omitempty"`                        // The log up to here is from an earlier format, and not yet in these figures.
 	Purges        uint64                 `protobuf:"varint,7,opt,name=purges,proto3" json:"purges,omitempty"`                              // Grows with each step of a purge.
@@ -97,6 +98,13 @@ func (x *Usage) GetUploadBytes() uint64 {
 	return 0
 }
 
+func (x *Usage) GetSaveBytes() uint64 {
+	if x != nil {
+		return x.SaveBytes
+	}
+	return 0
+}
+
 func (x *Usage) GetQuota() uint64 {
 	if x != nil {
 		return x.Quota
@@ -130,6 +138,7 @@ type Upload struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Length        uint32                 `protobuf:"varint,1,opt,name=length,proto3" json:"length,omitempty"`
 	TimeNs        int64                  `protobuf:"varint,2,opt,name=time_ns,json=timeNs,proto3" json:"time_ns,omitempty"`
+	ForSave       bool                   `protobuf:"varint,3,opt,name=for_save,json=forSave,proto3" json:"for_save,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -176,6 +185,13 @@ func (x *Upload) GetTimeNs() int64 {
 		return x.TimeNs
 	}
 	return 0
+}
+
+func (x *Upload) GetForSave() bool {
+	if x != nil {
+		return x.ForSave
+	}
+	return false
 }
 
 // UsageCommand does one of these things to a folder.
@@ -524,20 +540,23 @@ var File_usage_proto protoreflect.FileDescriptor
 
 const file_usage_proto_rawDesc = "" +
 	"\n" +
-	"\vusage.proto\x12\x05vouch\"\xe6\x01\n" +
+	"\vusage.proto\x12\x05vouch\"\x85\x02\n" +
 	"\x05Usage\x12\x14\n" +
 	"\x05files\x18\x01 \x01(\x04R\x05files\x12\x1d\n" +
 	"\n" +
 	"file_bytes\x18\x02 \x01(\x04R\tfileBytes\x12!\n" +
 	"\fstored_bytes\x18\x03 \x01(\x04R\vstoredBytes\x12!\n" +
-	"\fupload_bytes\x18\x04 \x01(\x04R\vuploadBytes\x12\x14\n" +
+	"\fupload_bytes\x18\x04 \x01(\x04R\vuploadBytes\x12\x1d\n" +
+	"\n" +
+	"save_bytes\x18\t \x01(\x04R\tsaveBytes\x12\x14\n" +
 	"\x05quota\x18\x05 \x01(\x04R\x05quota\x12\x1c\n" +
 	"\tuncounted\x18\x06 \x01(\x04R\tuncounted\x12\x16\n" +
 	"\x06purges\x18\a \x01(\x04R\x06purges\x12\x16\n" +
-	"\x06erased\x18\b \x01(\x04R\x06erased\"9\n" +
+	"\x06erased\x18\b \x01(\x04R\x06erased\"T\n" +
 	"\x06Upload\x12\x16\n" +
 	"\x06length\x18\x01 \x01(\rR\x06length\x12\x17\n" +
-	"\atime_ns\x18\x02 \x01(\x03R\x06timeNs\"\xd1\x02\n" +
+	"\atime_ns\x18\x02 \x01(\x03R\x06timeNs\x12\x19\n" +
+	"\bfor_save\x18\x03 \x01(\bR\aforSave\"\xd1\x02\n" +
 	"\fUsageCommand\x12\x16\n" +
 	"\x06folder\x18\x01 \x01(\x04R\x06folder\x12\x19\n" +
 	"\x05quota\x18\x02 \x01(\x04H\x00R\x05quota\x88\x01\x01\x12\x14\n" +

@@ -28,6 +28,7 @@ func (m *Usage) CloneVT() *Usage {
 	r.FileBytes = m.FileBytes
 	r.StoredBytes = m.StoredBytes
 	r.UploadBytes = m.UploadBytes
+	r.SaveBytes = m.SaveBytes
 	r.Quota = m.Quota
 	r.Uncounted = m.Uncounted
 	r.Purges = m.Purges
@@ -50,6 +51,7 @@ func (m *Upload) CloneVT() *Upload {
 	r := new(Upload)
 	r.Length = m.Length
 	r.TimeNs = m.TimeNs
+	r.ForSave = m.ForSave
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -219,6 +221,9 @@ func (this *Usage) EqualVT(that *Usage) bool {
 	if this.Erased != that.Erased {
 		return false
 	}
+	if this.SaveBytes != that.SaveBytes {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -239,6 +244,9 @@ func (this *Upload) EqualVT(that *Upload) bool {
 		return false
 	}
 	if this.TimeNs != that.TimeNs {
+		return false
+	}
+	if this.ForSave != that.ForSave {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -447,6 +455,11 @@ func (m *Usage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.SaveBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SaveBytes))
+		i--
+		dAtA[i] = 0x48
+	}
 	if m.Erased != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Erased))
 		i--
@@ -519,6 +532,16 @@ func (m *Upload) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ForSave {
+		i--
+		if m.ForSave {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x18
 	}
 	if m.TimeNs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TimeNs))
@@ -896,6 +919,9 @@ func (m *Usage) SizeVT() (n int) {
 	if m.Erased != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Erased))
 	}
+	if m.SaveBytes != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.SaveBytes))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -911,6 +937,9 @@ func (m *Upload) SizeVT() (n int) {
 	}
 	if m.TimeNs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.TimeNs))
+	}
+	if m.ForSave {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1221,6 +1250,25 @@ func (m *Usage) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SaveBytes", wireType)
+			}
+			m.SaveBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SaveBytes |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1310,6 +1358,26 @@ func (m *Upload) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ForSave", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ForSave = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2330,6 +2398,25 @@ func (m *Usage) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SaveBytes", wireType)
+			}
+			m.SaveBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SaveBytes |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2419,6 +2506,26 @@ func (m *Upload) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ForSave", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ForSave = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

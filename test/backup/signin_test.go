@@ -36,7 +36,7 @@ func TestARestoreBringsBackNoSCIMTokenThatWasReplaced(t *testing.T) {
 
 func TestNothingThatARemovedAdministratorHeldWorksBeforeOrAfterARestore(t *testing.T) {
 	t.Parallel()
-	bed, archive, eve := testbed.Start(t, 1), t.TempDir(), filepath.Join(t.TempDir(), "eve")
+	bed, archive, eve := testbed.Start(t, 0), t.TempDir(), filepath.Join(t.TempDir(), "eve")
 	open := func() *cluster.Admin {
 		admin, err := cluster.OpenAdmin(bed.Admin)
 		require.NoError(t, err)

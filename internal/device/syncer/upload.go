@@ -120,7 +120,9 @@ func (s *Sender) putMissing(ctx context.Context, upload *outbox.Upload, blocks [
 		if ask && i%askedAtOnce == 0 && err == nil && putCtx.Err() == nil {
 			asked := blocks[i:min(i+askedAtOnce, len(blocks))]
 			var later []outbox.Block
-			if i == 0 { // A quota admits all of a save, or none.
+			if i == 0 && len(blocks) < len(upload.Blocks) { // A quota admits all of a save, or none.
+				later = upload.Blocks
+			} else if i == 0 {
 				later = blocks[len(asked):]
 			}
 			missing, err = s.missing(putCtx, upload, asked, later)

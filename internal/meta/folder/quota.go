@@ -1,6 +1,7 @@
 package folder
 
 import (
+	"cmp"
 	"fmt"
 	"time"
 
@@ -14,23 +15,37 @@ import (
 // A quota bounds what commits add, exactly. Blocks that come ahead of a commit are admitted first, and
 // count beside the stored ones until they are committed or forgotten. They never hold up a commit,
 // so an abandoned upload cannot stop small saves. Whatever needs no new block always passes.
-// Early blocks and pieces may be of no save in the end, so a save that fits by itself has a second quota's worth beyond them.
+// Early blocks and pieces may be of no save in the end, so finished saves count only against each other, up to a second quota's worth.
 
 // UploadPatience is how long an upload counts without a commit. Collection takes its blocks then.
 const UploadPatience = time.Hour
 
 func (v view) uploadKey(hash wire.Hash) kv.Key { return v.table(uploadTag).Raw(hash[:]) }
 
-func (v view) upload(usage *wire.Usage, hash wire.Hash) (length uint64) {
+// upload returns nil for a block that is not counted as one.
+func (v view) upload(usage *wire.Usage, hash wire.Hash) *wire.Upload {
 	if usage.UploadBytes == 0 {
-		return 0
+		return nil
 	}
-	return uint64(kv.Load[wire.Upload](v, v.uploadKey(hash)).GetLength())
+	return kv.Load[wire.Upload](v, v.uploadKey(hash))
+}
+
+// recount takes one record of an upload out of a usage, and puts another in. Either may be nil.
+func recount(usage *wire.Usage, old, next *wire.Upload) {
+	usage.UploadBytes += uint64(next.GetLength()) - uint64(old.GetLength())
+	usage.SaveBytes += saveBytes(next) - saveBytes(old)
+}
+
+func saveBytes(upload *wire.Upload) uint64 {
+	if upload.GetForSave() {
+		return uint64(upload.Length)
+	}
+	return 0
 }
 
 func (w *writer) endUpload(usage *wire.Usage, hash wire.Hash) {
-	if length := w.upload(usage, hash); length != 0 {
-		usage.UploadBytes -= length
+	if upload := w.upload(usage, hash); upload != nil {
+		recount(usage, upload, nil)
 		w.tx.Delete(w.uploadKey(hash))
 	}
 }
@@ -77,8 +92,8 @@ func fit(usage *wire.Usage, uploading, needed uint64) *wire.Deferral {
 type Admission struct {
 	Unlimited bool
 	Deferral  *wire.Deferral
-	// New has the length of each block that fits, and is not yet counted in full.
-	New map[wire.Hash]uint32
+	// New has each block that fits, and is not yet counted in full, or as a save's.
+	New map[wire.Hash]*wire.Upload
 }
 
 // Admit changes nothing. If it finds New blocks, they are admitted only once the command has been applied.
@@ -92,25 +107,25 @@ func (v view) admission(usage *wire.Usage, command *wire.UsageCommand) Admission
 	if usage.Quota == 0 {
 		return Admission{Unlimited: true}
 	}
-	fresh, needed, whole := map[wire.Hash]uint32{}, uint64(0), uint64(0)
+	fresh, added := map[wire.Hash]*wire.Upload{}, &wire.Usage{}
 	for i, hash := range wire.SplitHashes(command.Hashes) {
 		if i >= len(command.Lengths) || v.references(hash) != 0 {
 			continue
 		}
-		length := min(command.Lengths[i], wire.BlockSize)
-		whole += uint64(length)
-		if counted := max(v.upload(usage, hash), uint64(fresh[hash])); uint64(length) > counted {
-			fresh[hash], needed = length, needed+uint64(length)-counted
+		old := cmp.Or(fresh[hash], v.upload(usage, hash))
+		next := &wire.Upload{Length: max(min(command.Lengths[i], wire.BlockSize), old.GetLength()), ForSave: command.ForSave || old.GetForSave()}
+		if next.Length > old.GetLength() || saveBytes(next) > saveBytes(old) {
+			fresh[hash] = next
+			recount(added, old, next)
 		}
 	}
-	deferral := fit(usage, usage.UploadBytes, needed)
-	if deferral != nil && command.ForSave && fit(usage, usage.UploadBytes-min(usage.UploadBytes, usage.Quota), needed) == nil {
-		deferral = fit(usage, 0, whole)
-	}
-	if deferral != nil {
+	switch deferral := fit(usage, usage.UploadBytes, added.UploadBytes); {
+	case !command.ForSave && deferral == nil,
+		command.ForSave && fit(usage, usage.SaveBytes, added.SaveBytes) == nil && fit(usage, usage.UploadBytes-min(usage.UploadBytes, usage.Quota), added.UploadBytes) == nil:
+		return Admission{New: fresh}
+	default: // A save whose blocks are all counted passes, and leaves it to its commit.
 		return Admission{Deferral: deferral}
 	}
-	return Admission{New: fresh}
 }
 
 func (s shard) changeUsage(command *wire.UsageCommand, nowNs int64) {
@@ -139,9 +154,10 @@ func (s shard) changeUsage(command *wire.UsageCommand, nowNs int64) {
 		admission := v.admission(state.Usage, command)
 		s.Deferral = admission.Deferral
 		for _, hash := range wire.SplitHashes(command.Hashes) {
-			if length := admission.New[hash]; length != 0 {
-				state.Usage.UploadBytes += uint64(length) - v.upload(state.Usage, hash)
-				kv.Save(s.tx, v.uploadKey(hash), &wire.Upload{Length: length, TimeNs: nowNs})
+			if upload := admission.New[hash]; upload != nil {
+				upload.TimeNs = nowNs
+				recount(state.Usage, v.upload(state.Usage, hash), upload)
+				kv.Save(s.tx, v.uploadKey(hash), upload)
 			}
 		}
 	}
@@ -153,7 +169,7 @@ func (s shard) forgetUploads(v view, usage *wire.Usage, now time.Time, age time.
 	var old []kv.Key
 	kv.Scan(v, v.table(uploadTag), v.table(uploadTag).End(), func(key, value []byte) bool {
 		if upload := kv.Decode[wire.Upload](key, value); now.Sub(time.Unix(0, upload.TimeNs)).Abs() >= age {
-			usage.UploadBytes -= uint64(upload.Length)
+			recount(usage, upload, nil)
 			old = append(old, kv.Key(nil).Raw(key))
 		}
 		s.More = len(old) == keysPerPage

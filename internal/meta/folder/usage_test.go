@@ -9,6 +9,7 @@ import (
 
 	"vouch/internal/meta/formats"
 	"vouch/internal/meta/kv"
+	"vouch/internal/testbed/known"
 	"vouch/internal/wire"
 )
 
@@ -194,8 +195,20 @@ func TestUploadsOfNoSaveLeaveRoomForOneThatFits(t *testing.T) {
 	require.False(t, admits(false, "second pass", 1))
 	require.False(t, admits(true, "too large", 71))
 	require.True(t, admits(true, "fits", 69))
-	require.True(t, admits(true, "the rest of twice the quota", 31))
-	require.False(t, admits(true, "past that", 1))
+	require.False(t, admits(true, "fits only without that one", 2))
+	require.True(t, admits(true, "first pass", 70), "it is counted already")
+	require.Equal(t, uint64(69), w.usage().SaveBytes)
+	require.Nil(t, w.offer(w.file("fits", 69)))
+	require.True(t, admits(true, "the rest", 1))
+	w.changeUsage(&wire.UsageCommand{ForgetUploadsAfterNs: new(int64)})
+	require.Equal(t, []uint64{0, 0}, []uint64{w.usage().UploadBytes, w.usage().SaveBytes})
+}
+
+func TestPiecesOfAnAdmittedSaveAreAdmitted(t *testing.T) {
+	w := newWorld(t)
+	w.changeUsage(&wire.UsageCommand{Quota: new(uint64(100))})
+	require.Nil(t, w.changeUsage(&wire.UsageCommand{Hashes: w.file("save", 80).Content.Hashes, Lengths: []uint32{80}, ForSave: true}).Deferral)
+	known.Fails(t, "does not fit", w.changeUsage(&wire.UsageCommand{Hashes: w.file("piece", 40).Content.Hashes, Lengths: []uint32{40}}).Deferral.Err())
 }
 
 // watched notes which keys are read.
