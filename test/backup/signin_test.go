@@ -129,10 +129,10 @@ func TestTheProviderCanEndOnlyItsOwnDeactivationAfterARestore(t *testing.T) {
 	isActiveAfter := func(id, change string) bool {
 		return send("PATCH", "/"+id, `{"schemas": ["urn:ietf:params:scim:api:messages:2.0:PatchOp"], "Operations": [{"op": "replace", "value": {`+change+`}}]}`).Active
 	}
-	ana, ben, cleo := add("ana"), add("ben"), add("cleo")
-	require.False(t, isActiveAfter(cleo, `"active": false`))
+	ana, ben, cleo, dan := add("ana"), add("ben"), add("cleo"), add("dan")
+	require.False(t, isActiveAfter(cleo, `"active": false`) || isActiveAfter(dan, `"active": false`))
 	take(bed, archive)
-	require.True(t, isActiveAfter(cleo, `"active": true`))
+	require.True(t, isActiveAfter(cleo, `"active": true`) && isActiveAfter(dan, `"active": true`))
 	require.False(t, isActiveAfter(ana, `"active": false`))
 	bed.RunAdmin("user", "disable", "ben", "cleo").OK()
 
@@ -140,6 +140,7 @@ func TestTheProviderCanEndOnlyItsOwnDeactivationAfterARestore(t *testing.T) {
 	bed.RunAdmin("restore", "load", archive).OK()
 	require.False(t, isActiveAfter(ana, `"displayName": "Ana"`))
 	require.True(t, isActiveAfter(ana, `"active": true`))
+	require.True(t, isActiveAfter(dan, `"active": true`), "a restore grants nothing, so his activation is lost")
 	for _, user := range []string{ben, cleo} {
 		require.False(t, isActiveAfter(user, `"active": true`))
 		require.False(t, isActiveAfter(user, `"active": false`))

@@ -131,8 +131,9 @@ func Party(r kv.Reader, ref *wire.Party) (_ *wire.PartyDetail, err error) {
 	}
 	detail := &wire.PartyDetail{Party: party, Grants: grantsTo(r, grantee(party))}
 	if party.Kind == wire.Party_USER {
-		detail.Deactivated = party.Disabled && lastDecision(r, disablingOf(party)).GetByProvider()
-		detail.Overruled = party.Disabled && !detail.Deactivated && kv.Get(r, ceilingKey(disablingOf(party))) != nil
+		if last := lastDecision(r, disablingOf(party)); party.Disabled && last != nil && last.Permission == wire.Permission_NONE {
+			detail.Deactivated, detail.Overruled = last.ByProvider, !last.ByProvider && kv.Get(r, ceilingKey(last)) != nil
+		}
 		for _, name := range devicesOf(r, grantee(party)) {
 			device := loadDevice(r, name)
 			device.User, detail.Devices = party.Name, append(detail.Devices, device)
