@@ -37,11 +37,14 @@ func (a *Admin) Recover(ctx context.Context, tell func(string)) error {
 		return err
 	}
 	stopped := leaderless(a.Meta.Map(), statuses)
-	if len(stopped) == 0 && a.isUnvouched(ctx) {
+	switch {
+	case len(stopped) > 0:
+	case a.isUnvouched(ctx):
 		return a.Meta.Record(ctx, &wire.AuditNote{Action: "go on without the block servers' word, accepting loss", GoingBack: true})
-	} else if len(stopped) == 0 && !a.isClosed(ctx) && a.owesRepeat(ctx) {
+	case a.isClosed(ctx):
+	case a.owesRepeat(ctx):
 		return nil
-	} else if len(stopped) == 0 && !a.isClosed(ctx) {
+	default:
 		return errors.New("no group is waiting for a missing disk; see 'vouch admin cluster status'")
 	}
 	var remaining []string
