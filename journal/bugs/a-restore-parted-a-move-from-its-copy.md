@@ -15,4 +15,6 @@ but the original then counted as still to come, and `vouch wait` never returned.
 When the copy is acknowledged after all, that revision is deleted as a colleague would, so any edit or move since wins.
 A crash between that acknowledgment and the deletion leaves the file in both.
 
-**Tests.** `moving_restored_test.go`.
+**Wrong at first.** Only the file's own revision was compared. A tester renamed its directory, which was then deleted under the new name. The places above it count too.
+
+**Tests.** `moving_restored_test.go`, and the script `late-end-of-a-move-deletes-a-directory-that-a-colleague-renamed`.

@@ -3,6 +3,7 @@ package moving
 import (
 	"bytes"
 	"cmp"
+	"fmt"
 	"iter"
 	"maps"
 	"math"
@@ -265,7 +266,7 @@ func (m Moves) unpark(e tree.File, position uint64) {
 			r.Link.ArrivedNs, r.IsEnded = m.Tick(), true
 			m.put(m.Idle, e.Key, r)
 		} else if to := m.keyOf(r).Folder; r.Link.IsResumed && to != nil && !to.Member && e.Alive() { // It may be granted again.
-			r.KeptAs, r.IsEnded = wire.ID(e.Remote.Id), true
+			r.KeptAs, r.IsEnded = m.standing(e), true
 			m.put(m.Idle, e.Key, r)
 		}
 		m.Core.Release(e.Key, fate)
@@ -296,13 +297,28 @@ func (m Moves) Review() {
 	}
 }
 
+// standing sums a living file's revision, and the places of the directories above it, both here and on the servers.
+func (m Moves) standing(e tree.File) wire.ID {
+	all := bytes.Clone(e.Remote.Id)
+	for range wire.MaxDepth {
+		if e = m.Core.Get(e.Folder.Key(e.Remote.Place.GetDirectory())); e.Entry == nil || !e.Alive() {
+			break
+		}
+		for _, place := range []*wire.Place{e.Remote.Place, cmp.Or(e.Place, e.Remote.Place)} {
+			all = fmt.Appendf(all, "/%d/%s", place.GetDirectory(), place.GetName())
+		}
+	}
+	sum := wire.Sum(all)
+	return wire.ID(sum[:wire.IDSize])
+}
+
 // endKept deletes those of some originals that nobody has touched since they came back, and the directories that went with them.
 func (m Moves) endKept(originals []tree.Key) {
 	above := map[tree.Key]int{} // By the length of its path.
 	for _, k := range originals {
 		r, _ := m.in(m.Idle, k)
 		e := m.Core.Get(k)
-		if !e.Exists() || !bytes.Equal(e.Remote.GetId(), r.KeptAs[:]) || !e.InAgreement() || e.Draft != nil || e.Unsent != nil || m.Core.IsQueued(k) ||
+		if !e.Exists() || !e.Alive() || m.standing(e) != r.KeptAs || !e.InAgreement() || e.Draft != nil || e.Unsent != nil || m.Core.IsQueued(k) ||
 			!m.stillHasCopy(r) || m.Core.IsStopped(k.Folder) {
 			continue
 		}

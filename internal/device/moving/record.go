@@ -44,7 +44,7 @@ type record struct {
 	IsUnsent   bool // The copy was seen to be made, and no op of it has been acknowledged.
 
 	LastSum uint64 // Of the copy's last acknowledged save. It may have been edited since the move.
-	// KeptAs is the revision of an original that a restore has brought back for want of its copy's folder, or zero.
+	// KeptAs is the standing of an original that a restore has brought back for want of its copy's folder, or zero.
 	KeptAs wire.ID
 }
 
