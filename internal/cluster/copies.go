@@ -108,27 +108,19 @@ func listFolders(ctx context.Context, page func(context.Context, *wire.ListReque
 // noteCopiesOfReplaced lists in an order the files that have a content which a drop through a position ends.
 func (a *Admin) noteCopiesOfReplaced(ctx context.Context, order *wire.Order, through uint64) error {
 	var ended decisions.Contents
-	var borrowers decisions.Borrowers
 	current := map[uint64]*wire.Revision{}
 	if err := a.eachRevision(ctx, &wire.HistoryRequest{Folder: order.Folder.Id}, func(r *wire.Revision, _ []byte) {
-		old := current[r.File]
-		if r.Seq > through || bytes.Equal(old.GetContent().GetHashes(), r.Content.GetHashes()) {
-			old = nil
+		if old := current[r.File]; r.Seq <= through && !bytes.Equal(old.GetContent().GetHashes(), r.Content.GetHashes()) {
+			ended.Add(old)
 		}
-		ended.Add(old)
-		borrowers.Add(r, old)
 		current[r.File] = r
 	}); err != nil {
 		return err
 	}
 	holders, whole := a.holdersElsewhere(ctx, order.Folder.Id, &ended)
 	for _, r := range current {
-		switch {
-		case r.ByAdministrator(): // That is repeated first.
-		case ended.Source(r) != nil:
+		if !r.ByAdministrator() { // That is repeated first.
 			ended.NoteCopy(order, order.Folder.Id, r, "")
-		default:
-			order.Recalled = max(order.Recalled, borrowers.Since(r))
 		}
 	}
 	for _, h := range holders {
@@ -161,20 +153,6 @@ func (r *repetition) orphans(ctx context.Context) (orphans []orphan, _ error) {
 		}
 	}
 	return orphans, nil
-}
-
-// hasCopies reports whether the servers have every copy that the order left. It goes by the copies, since the revisions that name their sources may be lost.
-func (r *repetition) hasCopies(ctx context.Context) (bool, error) {
-	for _, c := range r.first.Copies {
-		chain, _, err := r.chain(ctx, c.Folder, c.Revision.File)
-		isCopy := func(has *wire.Revision) bool {
-			return bytes.Equal(has.Id, c.Revision.Id) || has.Lost != nil && has.WroteContent() && has.Attributes.GetMtimeNs() == c.Revision.Attributes.GetMtimeNs()
-		}
-		if err != nil || !slices.ContainsFunc(chain, isCopy) {
-			return false, err
-		}
-	}
-	return r.first.Author != "", nil // The sixth release's orders name no author, and list no copies.
 }
 
 // remake puts a lost copy's content in its folder's history. Only its author knows what became of the file, so that is not made current.

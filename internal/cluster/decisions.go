@@ -106,7 +106,7 @@ func (a *Admin) logOrder(ctx context.Context, order *wire.Order) error {
 	history, err := a.history(ctx, order.Folder.Id)
 	if err != nil {
 		return err
-	} else if order.End, order.Forks, order.Recalled = history.Head, history.Forks, min(max(order.Recalled, history.Recalled), order.Through); order.Id == nil {
+	} else if order.End, order.Forks, order.Recalled = history.Head, history.Forks, min(history.Recalled, order.Through); order.Id == nil {
 		order.Id = randomID()
 	}
 	if err = a.Meta.LogOrder(ctx, order); err == nil {

@@ -22,7 +22,6 @@ const (
 		"Run 'vouch admin folder drop-history' once the files are as they should be."
 	keptCurrent = "The latest history is kept, since it may be all that is left of copies that members made before that order. " +
 		"Run 'vouch admin folder drop-history' once they have connected, and miss nothing."
-	keptUntilResent = "What members deleted or replaced before that order is back until they do so again. Run 'vouch admin decisions repeat' once they have connected."
 )
 
 // repetition carries out one order again, within the reach that it has in the folder's present history.
@@ -43,9 +42,6 @@ func (r *repetition) run(ctx context.Context, isLogged func(*wire.Decision) bool
 		return err
 	}
 	lacks, through, err := history.Lacks(r.first, isLogged)
-	if err == nil && !lacks {
-		lacks, through, err = r.hasComeBack(ctx, history)
-	}
 	if !lacks {
 		return err
 	}
@@ -65,17 +61,6 @@ func (r *repetition) run(ctx context.Context, isLogged func(*wire.Decision) bool
 	}
 	_, err = r.dropHistory(ctx, order, r)
 	return err
-}
-
-// hasComeBack reports history that a drop had ended, and that authors have made again since it was repeated. It returns the order's reach too.
-func (r *repetition) hasComeBack(ctx context.Context, history decisions.History) (_ bool, through uint64, err error) {
-	if !r.first.DropHistory || r.first.Empty {
-		return false, 0, nil
-	} else if through, err = history.Shares(r.first.Order); err != nil || through >= r.first.Through {
-		return false, 0, err
-	}
-	drop, err := r.planDrop(ctx, through)
-	return drop.hasResent, through, err
 }
 
 // rewindAgain leaves no trace if the rewind cannot be planned.
@@ -149,50 +134,30 @@ func (r *repetition) purgeAgain(ctx context.Context, order *wire.Order, history 
 	}, func() string { return "" })
 }
 
-// dropPlan is how far history may be dropped again.
-type dropPlan struct {
-	through   uint64
-	kept      string // Why that is less than at first, if it is.
-	hasResent bool   // It covers a replacement that its author has sent again.
-}
-
-func (r *repetition) planDrop(ctx context.Context, through uint64) (dropPlan, error) {
+// dropReach returns the position through which history may be dropped again, and tells of what it keeps.
+func (r *repetition) dropReach(ctx context.Context, through uint64) (uint64, error) {
 	folder := r.first.Folder.Id
 	if orphans, err := r.orphans(ctx); err != nil {
-		return dropPlan{}, err
+		return 0, err
 	} else if !r.first.MayDrop(through) || len(orphans) > 0 || r.first.MoreCopies {
-		return dropPlan{kept: keptRecalled}, nil
+		r.tell(keptRecalled)
+		return 0, nil
 	} else if r.unsettled[folder] || slices.ContainsFunc(r.earlier, func(o *decisions.Order) bool { return o.Unsettles(r.first) }) {
-		return dropPlan{kept: keptUnsettled}, nil
+		r.tell(keptUnsettled)
+		return 0, nil
 	}
-	hasCopies, err := r.hasCopies(ctx)
-	if err != nil {
-		return dropPlan{}, err
-	}
-	beyond := decisions.Beyond{Through: through, KnowsCopies: hasCopies}
+	beyond := decisions.Beyond{Through: through}
 	if restore := r.Meta.Map().GetRestore(); time.Unix(0, r.first.TimeNs).UnixMicro() < int64(restore.GetNumber()) { // The order is of the lost cluster.
 		beyond.SinceNs = restore.BeganNs
 	}
 	if err := r.eachRevision(ctx, &wire.HistoryRequest{Folder: folder}, func(revision *wire.Revision, _ []byte) { beyond.Add(revision) }); err != nil {
-		return dropPlan{}, err
+		return 0, err
 	}
-	reach, whole := beyond.Reach(r.first.Seen(), func(hashes []wire.Hash) bool { return !r.areCollected(ctx, hashes) })
-	plan := dropPlan{through: reach, hasResent: beyond.Resent != 0}
+	through, whole := beyond.Reach(r.first.Seen(), func(hashes []wire.Hash) bool { return !r.areCollected(ctx, hashes) })
 	if !whole {
-		plan.kept = keptCurrent
-	} else if r.first.Author != "" && !plan.hasResent && !r.first.Empty && through < r.first.Through {
-		plan.kept = keptUntilResent
+		r.tell(keptCurrent)
 	}
-	return plan, nil
-}
-
-// dropReach returns the position through which history may be dropped again, and tells of what it keeps.
-func (r *repetition) dropReach(ctx context.Context, through uint64) (uint64, error) {
-	plan, err := r.planDrop(ctx, through)
-	if plan.kept != "" {
-		r.tell(plan.kept)
-	}
-	return plan.through, err
+	return through, nil
 }
 
 // areCollected asks every server, and waits for those that are starting. It allows for one that stays silent, since a block that was acknowledged is on two.

@@ -1,7 +1,6 @@
 package decisions
 
 import (
-	"cmp"
 	"slices"
 
 	"vouch/internal/wire"
@@ -48,37 +47,6 @@ func (c *Contents) NoteCopy(order *wire.Order, folder uint64, current *wire.Revi
 			Attributes: &wire.Attributes{Mode: current.Attributes.GetMode(), MtimeNs: current.Attributes.GetMtimeNs()},
 		}})
 	}
-}
-
-// Borrowers finds the files that have some blocks of another's ended content. After an edit they are no copies, but may depend on it still.
-type Borrowers struct {
-	made   map[uint64]uint64    // Each file's first position.
-	owners map[wire.Hash]uint64 // The file whose ended content had a block, or zero for several.
-}
-
-// Add takes each retained revision in turn, and the one that it ends, or nil.
-func (b *Borrowers) Add(r, ended *wire.Revision) {
-	if b.made == nil {
-		b.made, b.owners = map[uint64]uint64{}, map[wire.Hash]uint64{}
-	}
-	b.made[r.File] = cmp.Or(b.made[r.File], r.Seq)
-	for _, hash := range wire.SplitHashes(ended.GetContent().GetHashes()) {
-		if owner, known := b.owners[hash]; known && owner != r.File {
-			b.owners[hash] = 0
-		} else {
-			b.owners[hash] = r.File
-		}
-	}
-}
-
-// Since returns the position at which a current revision's file was made, if it is one of those, or zero.
-func (b *Borrowers) Since(current *wire.Revision) uint64 {
-	for _, hash := range wire.SplitHashes(current.Content.GetHashes()) {
-		if owner, ended := b.owners[hash]; ended && owner != current.File {
-			return b.made[current.File]
-		}
-	}
-	return 0
 }
 
 // Ends reports an order that was meant to destroy a copy which an earlier one had left.

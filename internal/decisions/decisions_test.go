@@ -173,32 +173,6 @@ func TestARepeatedEmptyingDropsHistoryWithNoBlocksThoughLaterWorkHasItsOwn(t *te
 	known.Fails(t, "stays", fault)
 }
 
-func TestARepeatedDropTakesWhatAuthorsReplaceAgain(t *testing.T) {
-	first := &wire.Undoing{Through: 5, End: &wire.Cursor{Seq: 5, TimeNs: 50}}
-	deleted := func(file, firstAt uint64) *wire.Revision {
-		return &wire.Revision{File: file, Deleted: true, Lost: &wire.Lost{Seq: firstAt, TimeNs: int64(10 * firstAt), HeardNs: 60}}
-	}
-	for name, c := range map[string]struct {
-		later       []*wire.Revision
-		knowsCopies bool
-		through     uint64
-	}{
-		"the order saw both":            {[]*wire.Revision{deleted(1, 3), deleted(2, 4)}, true, 4},
-		"it does not list copies":       {[]*wire.Revision{deleted(1, 3), deleted(2, 4)}, false, 2},
-		"one came after it":             {[]*wire.Revision{deleted(1, 3), deleted(2, 6)}, true, 3},
-		"one is new, and came last":     {[]*wire.Revision{deleted(1, 3), {File: 2, Deleted: true}}, true, 3},
-		"one is new, and is in the way": {[]*wire.Revision{{File: 2, Deleted: true}, deleted(1, 3)}, true, 2},
-	} {
-		beyond, equal := decisions.Beyond{Through: 2, KnowsCopies: c.knowsCopies}, &wire.Content{Hashes: make([]byte, wire.HashSize)}
-		for i, r := range append([]*wire.Revision{{File: 1, Content: equal}, {File: 2, Content: equal}}, c.later...) {
-			r.Seq = uint64(i + 1)
-			beyond.Add(r)
-		}
-		through, _ := beyond.Reach(first, func([]wire.Hash) bool { return true })
-		require.Equal(t, c.through, through, name)
-	}
-}
-
 func TestARepeatedDropKeepsWhatWasDeletedWhileTheBackupRan(t *testing.T) {
 	beyond := decisions.Beyond{Through: 2, SinceNs: 15}
 	beyond.Add(&wire.Revision{Seq: 1, TimeNs: 10, File: 1, Content: &wire.Content{Hashes: make([]byte, wire.HashSize)}})

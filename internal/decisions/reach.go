@@ -39,13 +39,9 @@ type Replacement struct{ Old, New *wire.Revision }
 type Beyond struct {
 	Through uint64
 	// SinceNs, if set, is when the backup began. A copy made after that may be in a shard that was backed up earlier.
-	SinceNs int64
-	// KnowsCopies says that the order lists all such copies, and that the servers have them.
-	KnowsCopies  bool
+	SinceNs      int64
 	Replacements []Replacement
-	// Resent is the position of the last of those that Reach passed because it was sent again.
-	Resent  uint64
-	current map[uint64]*wire.Revision
+	current      map[uint64]*wire.Revision
 }
 
 // Add takes each retained revision in turn.
@@ -72,22 +68,15 @@ func (b *Beyond) Reach(first *wire.Undoing, anyStored func([]wire.Hash) bool) (t
 		}
 	}
 	through = b.Through
-	isRepeated := func(c Replacement) bool {
-		return c.New.Within(max(b.Through, first.GetThrough()), first) || c.New.Lost.WasSeen(first)
-	}
+	isRepeated := func(c Replacement) bool { return c.New.Within(max(b.Through, first.GetThrough()), first) }
 	for i, c := range b.Replacements {
-		isOld := c.Old.Within(b.Through, first) || c.Old.Lost.WasSeen(first)
-		if isOld && b.KnowsCopies && c.New.Lost.WasSeen(first) { // Its author has replaced again what the order dropped.
-			through, b.Resent = c.New.Seq, c.New.Seq
-			continue
-		}
 		var freed []wire.Hash
 		for _, hash := range wire.SplitHashes(c.Old.Content.GetHashes()) {
 			if !settled[hash] {
 				freed, settled[hash] = append(freed, hash), true
 			}
 		}
-		if !isOld || len(freed) > 0 && anyStored(freed) {
+		if !c.Old.Within(b.Through, first) || len(freed) > 0 && anyStored(freed) {
 			return through, !slices.ContainsFunc(b.Replacements[i:], isRepeated)
 		} else if isRepeated(c) || len(freed) > 0 {
 			through = c.New.Seq

@@ -25,10 +25,7 @@ func (r *Revision) Within(through uint64, first *Undoing) bool {
 func (r *Revision) IsOfRepeatedOrder() bool { return r.ByAdministrator() && r.SavedNs != 0 }
 
 // Missed reports whether an order saw some work whose author has not heard of it. Either may be nil.
-func (l *Lost) Missed(u *Undoing) bool { return l.WasSeen(u) && l.HeardNs < u.End.GetTimeNs() }
-
-// WasSeen reports whether an order saw some work. Either may be nil.
-func (l *Lost) WasSeen(u *Undoing) bool {
+func (l *Lost) Missed(u *Undoing) bool {
 	if l == nil || u == nil {
 		return false
 	}
@@ -36,7 +33,7 @@ func (l *Lost) WasSeen(u *Undoing) bool {
 	if next == 0 && l.Fork != 0 || slices.ContainsFunc(u.Forks[next:], func(fork *Fork) bool { return fork.Seq < l.Seq }) {
 		return false // The order's history never had it.
 	}
-	return l.Seq <= u.Through && l.TimeNs <= u.End.GetTimeNs()
+	return l.Seq <= u.Through && l.TimeNs <= u.End.GetTimeNs() && l.HeardNs < u.End.GetTimeNs()
 }
 
 // Undid reports whether an order undid an op that it saw, of a device that it was aimed at.
