@@ -10,4 +10,8 @@
 - **Their fix:** a write of a move's copy says so, and gets a new content id even over equal bytes, as a merge does. A copy that is made again renews its record. The equal file at `rsync`'s destination counts as the copy.
 - **Weighed:** sending the save with no parent, which merges with no new rule on the servers. The mover's own queued deletion of the copy would then be dropped too. Counting it as a move needs `saved_after`, which half of a replacement lacks.
 - **Not a move:** `cp -n` or `cp -u`, which neither reads nor writes, and then `rm`. Nothing tells that from two people who each delete one duplicate. History keeps the file.
+- **A tester (a model) then lost files by three more:** `shutil.move` and `tar | tar`, which delete before the copy has ended; a symbolic link; and [other spellings of rsync's destination](rsync-to-a-plain-disk-undid-a-deletion.md).
+- **Their fix:** whichever of the save and the deletion comes second has the copy sent. Until its draft ends, the equal file on the servers does not pass for it. Links count as files do.
+- **Open:** steps that nothing ties: `cp -a` of a directory with only links, which opens nothing; `rsync -c` and a separate `rm`; and a copy that comes over 400 ms after the deletion, which has left by then.
+  The first two look like the case above. For the last, a move's record would have to be made for a file that is gone. Not tried: `issues/loose-moves-onto-equal-files`.
 - **Tests:** `moving_equal_test.go`, `issues/moves-onto-equal-files`.

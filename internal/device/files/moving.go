@@ -72,7 +72,6 @@ func (v forMoves) DraftSize(k tree.Key) (size uint64, hasDraft bool) {
 func (v forMoves) SendAgain(k tree.Key) {
 	v.file(k).Unsent = &entry.Unsent{Op: v.c.newOpID()}
 	v.c.save(v.file(k))
-	v.c.publish(v.file(k), true)
 }
 
 func (v forMoves) Release(k tree.Key, fate moving.Fate) {

@@ -48,6 +48,42 @@ func TestAMoveOntoAnEqualFileOutlastsThatOnesDeletion(t *testing.T) {
 	}
 }
 
+func TestAMoveOntoAnEqualFileCountsThoughItsCopyEndsAfterItsDeletion(t *testing.T) {
+	for name, move := range map[string]func(mv *member, text string){
+		"not begun": func(mv *member, text string) {
+			mv.unlinkName("job/a1")
+			mv.write("../archive/a1", text)
+		},
+		"still open": func(mv *member, text string) {
+			copied := mv.open("../archive/a1", overwrite).write(text)
+			mv.unlinkName("job/a1")
+			time.Sleep(100 * time.Millisecond)
+			copied.close()
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			inBubble(t, func(t *testing.T, s *servers) {
+				m, colleague := s.moverOf("a1")
+				m.archiveIsOpen.Store(true)
+				m.write("../archive/a1", "1")
+				m.wait()
+				duplicate, err := m.Inspect("archive/a1")
+				require.NoError(t, err)
+				mv := m.as(newEditor())
+				move(mv, mv.read("job/a1"))
+				m.wait()
+				s.meta.Commit(archiveID, "b", &wire.Op{Id: []byte("a stale deletion"), Verb: wire.Op_DELETE, File: duplicate.File, Parent: duplicate.Shown.Id, Place: duplicate.Shown.Place})
+				m.disconnect()
+				m.connectToBoth(wire.Permission_WRITE)
+				settle(m.member, colleague)
+				require.Equal(t, "1", m.read("../archive/a1"))
+				require.NotContains(t, colleague.tree(), "job/a1")
+				require.NoError(t, m.Audit())
+			})
+		})
+	}
+}
+
 func TestAMoveOntoAnEqualFileStopsNoEditNorItsMoversOwnDeletion(t *testing.T) {
 	for _, next := range []string{"a colleague's edit", "its mover's deletion"} {
 		t.Run(next, func(t *testing.T) {

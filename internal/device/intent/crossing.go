@@ -13,7 +13,7 @@ func (j *Judge) Deleter(p Process, e tree.File) moving.Deleter {
 	program, t := j.Program(p), j.TargetOf(e)
 	return moving.Deleter{
 		Run: program.Run(), Refills: habits.ClearsItsWay.Of(j.statusOf(p).Command.Name) || program.IsVersionControl(),
-		WasGiven: program.WasGiven, GivenIn: program.GivenIn, Mirror: program.Mirror(),
+		WasGiven: program.WasGiven, GivenIn: program.GivenIn, Mirrors: program.Mirrors,
 		Knows: program.KnowsFirstHand(t), Holds: program.KnowsFirstHand(t) && program.Holds(t),
 	}
 }

@@ -61,7 +61,7 @@ type Mount struct {
 // New prepares a mount. The caller holds the lock on the device's state.
 func New(cfg Config) *Mount {
 	m := &Mount{Config: cfg, invalidator: newInvalidator(), Table: process.NewTable()}
-	m.HasOtherUsers = cfg.AllowOther
+	m.HasOtherUsers, m.Source = cfg.AllowOther, cfg.State
 	if cfg.Keeps && cfg.Memory != "" {
 		m.borrow()
 	}

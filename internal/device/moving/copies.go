@@ -106,8 +106,14 @@ func (m Moves) noteContent(e tree.File, isSaved bool) {
 		m.tieToReads(e, 0)
 	}
 	m.update(e.Key, func(k tree.Key, r *record) bool {
+		original := m.Core.Get(k)
 		r.IsRemoved = false
-		return m.review(m.Core.Get(k), e, r)
+		isCopy := m.review(original, e, r)
+		if isCopy && isSaved && original.GetAgreed() != nil && !original.Exists() && original.Alive() { // It was deleted first.
+			r.IsUnsent = true
+			m.sendIfDuplicate(e, r)
+		}
+		return isCopy
 	})
 }
 

@@ -2,10 +2,7 @@ package moving
 
 import (
 	"bytes"
-	"iter"
-	"path"
 	"slices"
-	"strings"
 
 	"vouch/internal/device/entry"
 	"vouch/internal/device/timings"
@@ -25,8 +22,8 @@ type Deleter struct {
 	WasGiven func(path string) bool
 	// GivenIn returns the names on its command line that are in a directory.
 	GivenIn func(path string) []string
-	// Mirror is the absolute path that it copies to, if it may take a file there for the copy without reading either.
-	Mirror string
+	// Mirrors returns the paths at which it may have taken a file for another's copy, without reading either.
+	Mirrors func(path string) []string
 }
 
 func (d Deleter) isMoverOf(r record) bool { return r.Link.ByRename && d.Run != 0 && d.Run == r.Copier }
@@ -62,7 +59,7 @@ func (m Moves) Remove(e tree.File, deleter func() Deleter) (isMoved bool) {
 		return false
 	}
 	now := m.versionOf(e)
-	if twin := m.twinIn(by.Mirror, e); twin.Exists() && (!found || r.Copier != by.Run) {
+	if twin := m.twinAt(by.Mirrors(m.Core.Path(e)), e); twin.Exists() && (!found || r.Copier != by.Run) {
 		r, found = m.tie(e, twin, record{Copied: now, Copier: by.Run, BeganNs: m.Tick(), IsUnsent: true}), true
 	}
 	if !found || !r.Copied.mayEqual(now) || hasMissed(r.Copied, now) {
@@ -104,7 +101,7 @@ func (m Moves) Remove(e tree.File, deleter func() Deleter) (isMoved bool) {
 
 // sendIfDuplicate gives an op to a copy that only replaced its equal. A colleague may have deleted or changed that meanwhile.
 func (m Moves) sendIfDuplicate(copied tree.File, r *record) {
-	if !r.IsUnsent || !copied.Exists() || copied.Agreed == nil || copied.Kind != wire.Kind_FILE || !m.versionOf(copied).mayEqual(r.Copied) ||
+	if !r.IsUnsent || !copied.Exists() || copied.Agreed == nil || copied.IsDir() || !m.versionOf(copied).mayEqual(r.Copied) ||
 		copied.Saved == nil || sumOf(copied.Saved.Content) != r.Copied.Sum {
 		return
 	}
@@ -138,29 +135,17 @@ func (m Moves) twinOf(e tree.File) tree.File {
 	return m.Core.Child(directory.Key, string(e.Place.Name))
 }
 
-// twinIn returns a file's equal in another folder, at an absolute path or beneath that by the end of its own.
-func (m Moves) twinIn(mirror string, e tree.File) tree.File {
-	for to := range tails(mirror) {
-		if f := tree.FolderOf(m.Core, to); f == nil || f == e.Folder || m.Core.IsStopped(f) {
+// twinAt returns a file's equal in another folder, at the first of some paths that has one.
+func (m Moves) twinAt(paths []string, e tree.File) tree.File {
+	for _, path := range paths {
+		if f := tree.FolderOf(m.Core, path); f == nil || f == e.Folder || m.Core.IsStopped(f) {
 			continue
 		}
-		for end := range tails(m.Core.Path(e)) {
-			twin, _ := m.Core.Lookup(path.Join(to, end))
-			if twin.Exists() && twin.Kind == e.Kind && m.versionOf(twin).Sum != 0 && m.versionOf(twin).Sum == m.versionOf(e).Sum {
-				return twin
-			}
+		if twin, _ := m.Core.Lookup(path); twin.Exists() && twin.Kind == e.Kind && m.versionOf(twin).Sum != 0 && m.versionOf(twin).Sum == m.versionOf(e).Sum {
+			return twin
 		}
 	}
 	return tree.File{}
-}
-
-// tails yields a path, and what follows each of its names. The last is empty.
-func tails(whole string) iter.Seq[string] {
-	return func(yield func(string) bool) {
-		for rest := whole; whole != "" && yield(rest) && rest != ""; {
-			_, rest, _ = strings.Cut(rest, "/")
-		}
-	}
 }
 
 // isLeftOut reports a file with no copy, whose deleter is ending the move of a directory above it.

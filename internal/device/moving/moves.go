@@ -54,7 +54,7 @@ type Core interface {
 	Inherit(copied, original tree.File, theirs seen.Sum)
 	// Unqueue takes back a file's saves, and reports whether none had left.
 	Unqueue(tree.Key) bool
-	// SendAgain queues a save of the bytes that a file has on the servers.
+	// SendAgain makes an unsent save of the bytes that a file has on the servers.
 	SendAgain(tree.Key)
 	// Release sends a parked deletion.
 	Release(tree.Key, Fate)
@@ -133,7 +133,8 @@ func (m Moves) fateOf(r record) Fate {
 	facts := Copy{Queued: m.ops(k).LastSave > r.After, Removed: r.IsRemoved && !e.Exists() && e.GetAgreed() == nil}
 	if e.Exists() {
 		facts.Unsent, facts.RuledOut = e.Unsent != nil || e.Draft != nil || e.Saved == nil, m.Core.IsRuledOut(k)
-		facts.Landed = e.IsRoot() || e.Alive() && (e.IsDir() || !facts.Queued && r.isOfCopy(sumOf(e.Remote.Content)))
+		isComing := facts.Queued || r.IsUnsent && facts.Unsent // What the servers have is only its equal.
+		facts.Landed = e.IsRoot() || e.Alive() && (e.IsDir() || !isComing && r.isOfCopy(sumOf(e.Remote.Content)))
 		facts.Queued = facts.Queued || e.Unsent != nil && e.Turn != 0 || !facts.RuledOut && m.Core.IsBeingJudged(k)
 	} else if e.GetAgreed() != nil { // A save may be about to fill its name.
 		facts.Unsent = true // Its deletion may wait in turn, so it holds up no folder.

@@ -15,8 +15,14 @@ import (
 // maxOperands bounds the work for each file of a command that is given thousands.
 const maxOperands = 16
 
+// directoryOf returns a process's working directory, or nothing if that is hidden.
+func directoryOf(p vfs.Process) string {
+	directory, _ := os.Readlink(fmt.Sprintf("/proc/%d/cwd", p))
+	return directory
+}
+
 // operandsOf leaves a hidden program's paths relative.
-func operandsOf(p vfs.Process) (operands seen.Operands) {
+func (t *Table) operandsOf(p vfs.Process) (operands seen.Operands) {
 	words := strings.Split(strings.TrimSuffix(argumentsOf(p), "\x00"), "\x00")
 	output := len(words) - 1
 	for output > 0 && strings.HasPrefix(words[output], "-") {
@@ -28,7 +34,7 @@ func operandsOf(p vfs.Process) (operands seen.Operands) {
 	if !habits.WritesLastOperand.Of(nameOf(words[0])) {
 		output = 0
 	}
-	directory, _ := os.Readlink(fmt.Sprintf("/proc/%d/cwd", p))
+	directory := directoryOf(p)
 	for i, word := range words {
 		if _, value, isSetting := strings.Cut(word, "="); isSetting && output == 0 { // As in dd's if=old.
 			word = value
@@ -43,6 +49,9 @@ func operandsOf(p vfs.Process) (operands seen.Operands) {
 		} else if len(operands.From) < maxOperands {
 			operands.From = append(operands.From, word)
 		}
+	}
+	if habits.Compares.Of(nameOf(words[0])) {
+		operands.Mirrors = t.mirrorsOf(p, operands)
 	}
 	return operands
 }

@@ -30,6 +30,8 @@ const remembered = 64
 type Table struct {
 	// HasOtherUsers says that their programs can enter the mount too.
 	HasOtherUsers bool
+	// Source is the mount's, in any table of mounts.
+	Source string
 
 	mu sync.Mutex
 	// Reading an open file costs a quarter of opening one. It is tied to its
@@ -181,7 +183,7 @@ func (t *Table) Describe(p vfs.Process) (info vfs.ProcessInfo, alive bool) {
 	if info.IsShell {
 		info.ComesToRead = func() bool { return t.comesToRead(p) }
 	} else {
-		info.Operands = func() seen.Operands { return operandsOf(p) }
+		info.Operands = func() seen.Operands { return t.operandsOf(p) }
 	}
 	info.Streams = func() map[int]string { return streamsOf(p) }
 	info.Descriptors = func() map[int]string { return descriptorsOf(p) }

@@ -17,13 +17,15 @@ const maxCopies = 8
 type Operands struct {
 	From []string
 	To   string
+	// Mirrors is Program.Mirrors, or nil.
+	Mirrors func(file string) []string
 }
 
 // operands is asked once, since it is needed after p has ended.
 func (p *Program) operands() Operands {
 	if !p.isNamed && p.info.Operands != nil {
 		found := p.info.Operands()
-		p.named, p.isNamed = Operands{found.From, cmp.Or(p.named.To, found.To)}, true
+		p.named, p.isNamed = Operands{found.From, cmp.Or(p.named.To, found.To), found.Mirrors}, true
 	}
 	return p.named
 }
@@ -122,12 +124,12 @@ func (p *Program) GivenIn(ending string) (names []string) {
 	return names
 }
 
-// Mirror returns where p copies to, if it is one that leaves out what is there already.
-func (p *Program) Mirror() string {
-	if !p.info.Compares {
-		return ""
+// Mirrors returns where in the mount p may have found a file's copy, if it is one that leaves out what is there already.
+func (p *Program) Mirrors(file string) []string {
+	if !p.info.Compares || p.operands().Mirrors == nil {
+		return nil
 	}
-	return p.operands().To
+	return p.named.Mirrors(file)
 }
 
 // MoveByCopy has p know a copy that it has made just as it knew the original.
