@@ -168,6 +168,15 @@ func (l *Ledger) Intake(id finished.ID) *held.Intake { return l.intakes[id] }
 
 // NoteIntake is as held.Intake.With.
 func (l *Ledger) NoteIntake(id finished.ID, inode, unjudged uint64) {
+	l.setIntake(id, l.intakes[id].With(inode, unjudged, l.cfg.Look(id)))
+}
+
+// NoteProductIntake is as held.Intake.WithProduct.
+func (l *Ledger) NoteProductIntake(id finished.ID) {
+	l.setIntake(id, l.intakes[id].WithProduct(l.cfg.Look(id)))
+}
+
+func (l *Ledger) setIntake(id finished.ID, next *held.Intake) {
 	if len(l.intakes) >= l.pruneAt {
 		for id, in := range l.intakes {
 			if in.At(l.cfg.Look(id)) == held.Over {
@@ -176,8 +185,8 @@ func (l *Ledger) NoteIntake(id finished.ID, inode, unjudged uint64) {
 		}
 		l.pruneAt = 256 + 2*len(l.intakes)
 	}
-	if l.intakes[id] = l.intakes[id].With(inode, unjudged, l.cfg.Look(id)); l.intakes[id].IsHeld {
-		l.put(intakeRows, uint64(id), l.intakes[id])
+	if l.intakes[id] = next; next.IsHeld || next.HasProduct {
+		l.put(intakeRows, uint64(id), next)
 	}
 }
 

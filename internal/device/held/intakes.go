@@ -8,6 +8,9 @@ import (
 // ReadEarlier is the reason to mark what a program writes once it has idled.
 const ReadEarlier = "its program had read an unfinished file that was held, and may have made it from that"
 
+// ReadProduct is the reason to mark what is made from an ignored file that came of a held one. That may be only a cache, so it holds nothing.
+const ReadProduct = "its program had read an ignored file that was made from an unfinished one"
+
 // Intake says that a program has read a held file, and may have closed it before it writes what it makes of it.
 // That lasts until the program has written and turns to its next input, as in a batch.
 type Intake struct {
@@ -15,6 +18,8 @@ type Intake struct {
 	Only     uint64   // The inode that it has read, unless it has read several.
 	IsHeld   bool     // One of those is known to be unfinished.
 	Unjudged []uint64 `json:"-"` // The drafts that may yet be.
+	// HasProduct says that it has read an ignored file which came of a held one.
+	HasProduct bool `json:",omitempty"`
 
 	hasOutput bool
 }
@@ -37,7 +42,7 @@ const (
 func (in *Intake) With(inode, unjudged uint64, now Look) *Intake {
 	next := &Intake{Look: now, Only: inode}
 	if in != nil && in.At(now) != Over {
-		if next.IsHeld, next.Unjudged = in.IsHeld, in.Unjudged; in.Only != inode {
+		if next.IsHeld, next.Unjudged, next.HasProduct = in.IsHeld, in.Unjudged, in.HasProduct; in.Only != inode {
 			next.Only = 0
 		}
 		if unjudged != 0 && in.IsHeld {
@@ -48,6 +53,16 @@ func (in *Intake) With(inode, unjudged uint64, now Look) *Intake {
 		next.Unjudged = append(next.Unjudged, unjudged)
 	}
 	return next
+}
+
+// WithProduct is With for an ignored file that came of a held one.
+func (in *Intake) WithProduct(now Look) *Intake {
+	if in == nil || in.At(now) == Over {
+		in = &Intake{Look: now}
+	}
+	next := *in
+	next.HasProduct = true
+	return &next
 }
 
 // NoteOutput runs as its program opens or writes an output. It takes nil, as does HasOutput.

@@ -28,6 +28,7 @@ type Use struct {
 	passed        *held.Intake  // The last that was looked into.
 	inputs        []*Draft      // Those that its programs read before they were judged.
 	idleReader    *seen.Program // One that had read a held file, and idled since.
+	productReader *seen.Program // One that had read an ignored file which came of a held one.
 	program       *seen.Program // Its opener.
 	byIgnoredName bool
 }

@@ -186,4 +186,7 @@ func (j *Judge) noteInputs(h *Handle, save finished.Save) {
 	if u.idleReader != nil && !u.idleReader.Edits(j.TargetOf(e)) {
 		w.Marks.Add(held.ReadEarlier)
 	}
+	if u.productReader != nil && !u.productReader.Edits(j.TargetOf(e)) {
+		w.Marks.Add(held.ReadProduct)
+	}
 }

@@ -74,7 +74,7 @@ func (h *Handle) Restart() {
 	if h.Wrote, h.written = false, (held.Span{}); h.Use != nil {
 		h.Use.Restart()
 		h.Use.Unmark()
-		h.Use.passed, h.Use.inputs, h.Use.idleReader = nil, nil, nil
+		h.Use.passed, h.Use.inputs, h.Use.idleReader, h.Use.productReader = nil, nil, nil, nil
 	}
 }
 

@@ -96,6 +96,28 @@ func (j *Judge) noteOtherRead(h *Handle) {
 	} else if !j.ledger.IsEmpty() && j.savedOf(n).GetMadeFromHeld() {
 		j.noteIgnoredCopyRead(h)
 	}
+	if !j.ledger.IsEmpty() && j.isProduct(h.Inode) {
+		j.noteProductRead(h)
+	}
+}
+
+// isProduct reports an ignored file that came of a held one, directly or through others.
+func (j *Judge) isProduct(n Inode) bool {
+	w, saved := n.Draft(), j.savedOf(n)
+	is := (w == nil || !w.Truncated) && (saved.GetMadeFromHeld() || strings.Contains(saved.GetDoubt().GetReason(), held.ReadProduct))
+	if w != nil && w.LastUse != nil { // Its program may only just have ended.
+		is = is || w.isUnheld || w.LastUse.productReader != nil || w.LastUse.IsMadeFromHeld(finished.Save{})
+	}
+	return is && !j.isShared(n)
+}
+
+// noteProductRead goes on only while a hold is recent, since a cache may never be made anew.
+func (j *Judge) noteProductRead(h *Handle) {
+	info, _ := j.cfg.Processes.Describe(h.Opener)
+	isRecent := func(t *held.Trace) bool { return !t.IsUnjudged && t.IsRecent(j.tick()) }
+	if (!info.IsShell || info.IsFork) && !info.IsVersionControl && slices.ContainsFunc(j.ledger.Traces(), isRecent) {
+		j.ledger.NoteProductIntake(finished.ID(h.Opener))
+	}
 }
 
 // noteIgnoredCopyRead has only a copy of the very bytes held, as mayLeave explains.
@@ -152,7 +174,11 @@ func (j *Judge) passOn(id finished.ID, h *Handle) {
 	if in.NoteOutput(); in == nil || u.HasRead(id) || u.passed == in {
 		return
 	}
-	switch u.passed = in; in.At(j.look(id)) {
+	stage := in.At(j.look(id))
+	if in.HasProduct && stage != held.Over {
+		u.productReader = j.Program(Process(id))
+	}
+	switch u.passed = in; stage {
 	case held.Over:
 		j.ledger.EndIntake(id)
 	case held.Idled:
