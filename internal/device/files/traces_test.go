@@ -12,6 +12,7 @@ import (
 	"vouch/internal/device/files"
 	"vouch/internal/device/finished"
 	"vouch/internal/sim/faultdisk"
+	"vouch/internal/testbed/known"
 )
 
 const (
@@ -182,6 +183,16 @@ func TestWhatComesOfAHeldFileIsHeldOrMarkedWhateverComesBetween(t *testing.T) {
 			copier.write("other", copier.read("x.private"))
 			return packed
 		},
+		"ignored files that are built from each other": func(a *member, between func()) string {
+			a.program().convert("doc", "1.private")
+			between()
+			a.program().convert("1.private", "2.private")
+			between()
+			linker := a.program()
+			linker.read("2.private")
+			linker.write("other", packed)
+			return packed
+		},
 		"changed text": func(a *member, between func()) string {
 			text := strings.ToUpper(a.program().read("doc"))
 			between()
@@ -231,6 +242,49 @@ func TestWhatComesOfAHeldFileIsHeldOrMarkedWhateverComesBetween(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestAnIgnoredProductOfAHeldFileMarksOnlyWhatMayBeMadeFromIt(t *testing.T) {
+	for name, step := range map[string]func(a *member){
+		"made anew":   func(a *member) { a.write("1.private", "afresh") },
+		"vouched for": func(a *member) { require.NoError(a.t, a.Accept("shared/doc")) },
+		"edited":      func(a *member) { a.read("other") },
+	} {
+		t.Run(name, func(t *testing.T) {
+			inBubble(t, func(t *testing.T, s *servers) {
+				a := withHeldText(s, halfWords)
+				a.write(".vouchignore", "*.private\n")
+				a.wait()
+				a.program().convert("doc", "1.private")
+				a.wait()
+				reader := a.program()
+				step(reader)
+				a.wait()
+				reader.read("1.private")
+				reader.write("other", "\x00result")
+				a.wait()
+				require.Contains(t, s.story(), "other=\x00result")
+				require.Empty(t, s.markOn("other"))
+			})
+		})
+	}
+}
+
+func TestAnIgnoredProductOfAHeldFileCountsLongAfterTheHold(t *testing.T) {
+	inBubble(t, func(t *testing.T, s *servers) {
+		a := withHeldText(s, halfWords)
+		a.write(".vouchignore", "*.private\n")
+		a.wait()
+		a.program().convert("doc", "1.private")
+		a.wait()
+		require.NoError(t, a.Discard("shared/doc"))
+		time.Sleep(2 * time.Hour)
+		linker := a.program()
+		linker.read("1.private")
+		linker.write("other", "\x00result")
+		a.wait()
+		known.Fails(t, `result has the mark ""`, fmt.Errorf("%s has the mark %q", s.join("b").read("other"), s.markOn("other")))
+	})
 }
 
 func TestAnOldHeldFileCastsNoDoubtOnLaterEdits(t *testing.T) {

@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"vouch/internal/testbed/known"
 )
 
 func TestWhatSucceedsAWaitingFileThatHasMovedSharesItsFate(t *testing.T) {
@@ -46,6 +48,48 @@ func TestWhatSucceedsAWaitingFileThatHasMovedSharesItsFate(t *testing.T) {
 						settle(a, b)
 						hasLeft := slices.ContainsFunc(s.story(), func(save string) bool { return strings.Contains(save, "=text") })
 						require.Equal(t, rule == "/d/other\n", hasLeft, s.story())
+						require.NoError(t, a.Audit())
+					})
+				})
+			}
+		}
+	}
+}
+
+func TestAWorkingCopyOfAWaitingFileSharesItsFate(t *testing.T) {
+	for way, copyIt := range map[string]func(*member){
+		"an editor's": func(m *member) { m.write("d/.settings.un~", m.read("d/settings")) },
+		"of one that is replaced": func(m *member) {
+			m.write("d/.settings.un~", m.read("d/settings"))
+			m.remove("d/settings")
+			m.write("d/settings", "other")
+		},
+		"a backup after a move": func(m *member) { m.rename("d", "e"); m.write("e/settings.orig", m.read("e/settings")) },
+	} {
+		for _, rule := range []string{"/d/settings\n", "/d/other\n"} {
+			for _, restarts := range []bool{false, true} {
+				t.Run(fmt.Sprint(way, rule, restarts), func(t *testing.T) {
+					inBubble(t, func(t *testing.T, s *servers) {
+						a, b := s.join("A"), s.join("B")
+						release := a.awaitRules(b, rule)
+						a.mkdir("d")
+						a.write("d/settings", "text")
+						if copyIt(a.as(newEditor())); restarts {
+							a.stop()
+							a.start()
+							a.connect()
+						}
+						release()
+						time.Sleep(time.Minute)
+						settle(a, b)
+						hasLeft := slices.ContainsFunc(s.story(), func(save string) bool {
+							return strings.HasSuffix(save, "~=text") || strings.HasSuffix(save, ".orig=text")
+						})
+						if restarts && rule == "/d/settings\n" && way != "a backup after a move" {
+							known.Fails(t, ".un~=text", fmt.Errorf("the servers have %q", s.story()))
+						} else {
+							require.Equal(t, rule == "/d/other\n", hasLeft, s.story())
+						}
 						require.NoError(t, a.Audit())
 					})
 				})

@@ -221,8 +221,9 @@ func (t *Trace) IsClearedBy(s *Save) bool {
 	return t.Draft == s.Draft && !t.IsStashed || t.MayEqual(s.Print) && (isOwn || s.Size > 0 && (t.Equals(s.Print) || t.Sum == 0))
 }
 
-func (t *Trace) isAt(s *Save) bool     { return t.File == s.File || t.Name == s.Name }
-func (t *Trace) isRerun(s *Save) bool  { return s.Writer != 0 && s.Writer == t.Writer }
+func (t *Trace) isAt(s *Save) bool    { return t.File == s.File || t.Name == s.Name }
+func (t *Trace) isRerun(s *Save) bool { return s.Writer != 0 && s.Writer == t.Writer }
+
 // IsRecent reports whether its file has these bytes, or had them until lately.
 func (t *Trace) IsRecent(now int64) bool { return t.Ended == 0 || now-t.Ended <= lately }
 

@@ -37,9 +37,9 @@ func newPrivacy() privacy {
 	}
 }
 
-func (j *Judge) noteSource(program *seen.Program, e tree.File) {
-	if j.sources.Note(program, e.Folder.Key(e.Place.Directory), string(e.Place.Name)) {
-		program.OpenPrivate(e.Folder.Id, e.Place.Directory)
+func (j *Judge) noteSource(program *seen.Program, f *tree.Folder, place *wire.Place) {
+	if j.sources.Note(program, f.Key(place.Directory), string(place.Name)) {
+		program.OpenPrivate(f.Id, place.Directory)
 	}
 }
 

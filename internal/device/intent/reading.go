@@ -36,7 +36,10 @@ func (j *Judge) OpenToRead(h *Handle) (isWatched bool) {
 		}
 		j.leftBy.Remove(e.Key) // If it has just been moved away, what takes its name may be made from it.
 		if isMade := h.Writable() && size == 0 && (w == nil || w.Changes == 0); e.IsPrivate() && e.Place != nil && !isMade {
-			j.noteSource(program, e)
+			j.noteSource(program, e.Folder, e.Place)
+		} else if e.Place != nil && !isMade && j.rules.IsUndecided(e.Key) {
+			f, place := e.Folder, e.Place
+			j.rules.NoteOpening(e, program, func() { j.noteSource(program, f, place) })
 		}
 		j.takeIn(program, e)
 		stale := program.Stale(t, seen.Replace)

@@ -65,6 +65,7 @@ type Book struct {
 	// undecided holds the new files that wait for rules to be read, which it names, or to stand.
 	undecided map[tree.Key]*rulesFile
 	unsifted  map[*tree.Folder]bool
+	openings  map[*rulesFile]map[opening]opened // Of such files, by the rules that were unread.
 }
 
 // folder is a folder's own rules, and those of its subdirectories.
@@ -75,7 +76,10 @@ type folder struct {
 
 // New returns a Book with no folders.
 func New(core Core, ix *index.Index, tables Tables, stopwatch clock.Clock) *Book {
-	return &Book{core: core, index: ix, tables: tables, now: stopwatch, folders: map[*tree.Folder]*folder{}, undecided: map[tree.Key]*rulesFile{}, unsifted: map[*tree.Folder]bool{}}
+	return &Book{
+		core: core, index: ix, tables: tables, now: stopwatch, folders: map[*tree.Folder]*folder{},
+		undecided: map[tree.Key]*rulesFile{}, unsifted: map[*tree.Folder]bool{}, openings: map[*rulesFile]map[opening]opened{},
+	}
 }
 
 // IsFileAt reports the place of an ignore file.

@@ -64,15 +64,27 @@ func (b *Book) judge(e tree.File) sharing.Verdict {
 		match = max(match, b.Match(e, tree.PlaceIn(stage.Directory, name)))
 	}
 	unread := b.unreadAbove(e) != nil
+	if !unread {
+		b.reviewOpenings()
+	}
 	return sharing.Judge(sharing.Facts{
 		Match:     match,
 		Continues: e.Sharing == entry.Sharing_CONTINUED && e.Intended != nil,
 		Accepted:  e.Sharing == entry.Sharing_ACCEPTED || e.Sharing == entry.Sharing_PARTLY_ACCEPTED,
 		OnceIgnored: e.OnceIgnored() || parent.OnceIgnored() && (parent.Ignored || b.matchAllIn(parent) != sharing.Current) ||
-			b.WasPrivateName(f, e.Place) || namesake.OnceIgnored() && (!namesake.IsDir() || sharing.Original(name) != "") ||
+			b.WasPrivateName(f, e.Place) || (namesake.OnceIgnored() || !unread && b.isAboutToStay(namesake)) && (!namesake.IsDir() || sharing.Original(name) != "") ||
 			b.core.ComesOfPrivate(e, namesake.Entry != nil) || !unread && b.comesFromKeptPath(e),
 		RulesUnread: unread,
 	})
+}
+
+// isAboutToStay reports an entry that has waited for rules which keep it, and has yet to be judged again.
+func (b *Book) isAboutToStay(e tree.File) bool {
+	if !e.Exists() || e.Agreed != nil || e.Sharing != entry.Sharing_POSTPONED {
+		return false
+	}
+	judged := b.judge(e)
+	return judged == sharing.Ignore || judged == sharing.Unshared
 }
 
 // cannotLeave gives the reasons for staying here that have nothing to do with the rules.
