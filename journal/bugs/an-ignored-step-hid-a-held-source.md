@@ -6,5 +6,6 @@
 - **Fix:** such a reader has an intake that marks what it writes, except a file that it is editing. An ignored file with that mark is a product in turn, so any number of steps count.
 - **Weighed:** holding. A `.pyc` or a tags file is the far more common twin, and no status names it.
 - **Cost:** nothing on a device that has no trace. Otherwise a look at each opened file's flag and mark.
-- **Open:** this ends an hour after the last hold, since a cache may never be made anew and would mark its readers' work for good. A stale product that is used later marks nothing: `TestAnIgnoredProductOfAHeldFileCountsLongAfterTheHold`.
+- **Wrong first try:** going on for an hour after the last hold. A tester (a model) had healthy results marked after the table was accepted or made anew, since an incremental tool reads its old index and so passes the mark on.
+- **Open:** a product does not know which hold it came of, so it counts while any file is held. One that is stale after a discard marks nothing (`TestAnIgnoredProductOfAHeldFileCountsAfterADiscard`), and by reading, an old one counts again during an unrelated hold. Both need the trace's id in the flag.
 - **Tests:** a route of `TestWhatComesOfAHeldFileIsHeldOrMarkedWhateverComesBetween`, `TestAnIgnoredProductOfAHeldFileMarksOnlyWhatMayBeMadeFromIt`, `issues/ignored-steps`.

@@ -270,7 +270,7 @@ func TestAnIgnoredProductOfAHeldFileMarksOnlyWhatMayBeMadeFromIt(t *testing.T) {
 	}
 }
 
-func TestAnIgnoredProductOfAHeldFileCountsLongAfterTheHold(t *testing.T) {
+func TestAnIgnoredProductOfAHeldFileCountsAfterADiscard(t *testing.T) {
 	inBubble(t, func(t *testing.T, s *servers) {
 		a := withHeldText(s, halfWords)
 		a.write(".vouchignore", "*.private\n")
@@ -278,7 +278,7 @@ func TestAnIgnoredProductOfAHeldFileCountsLongAfterTheHold(t *testing.T) {
 		a.program().convert("doc", "1.private")
 		a.wait()
 		require.NoError(t, a.Discard("shared/doc"))
-		time.Sleep(2 * time.Hour)
+		a.wait()
 		linker := a.program()
 		linker.read("1.private")
 		linker.write("other", "\x00result")

@@ -132,16 +132,16 @@ func (t *Trace) Weigh(s *Save) Finding {
 		found = t.weighEmpty(s)
 	case t.MayEqual(s.Print):
 		found = t.weighEqual(s)
-	case t.MayStandFor(s) && (t.MayEqual(s.Starts[t.Size]) || t.Through == t.Size && t.IsRecent(s.Now) && !s.IsEdit):
+	case t.MayStandFor(s) && (t.MayEqual(s.Starts[t.Size]) || t.Through == t.Size && t.isRecent(s) && !s.IsEdit):
 		found.Misgiving = MayBeCopy
 	}
 	switch {
 	case found != Finding{}:
 	case t.mayBeLike(s) && s.Text.MayComeOf(t.Text):
-		if found.IsCopy = s.By.Unstashes && t.IsRecent(s.Now); !found.IsCopy { // A stash merges and converts what it brings back.
+		if found.IsCopy = s.By.Unstashes && t.isRecent(s); !found.IsCopy { // A stash merges and converts what it brings back.
 			found.Misgiving = Resembles
 		}
-	case t.mayBeConverted(s) && s.Text.End == t.Text.End && (t.IsRecent(s.Now) || s.Text.MayComeOf(t.Text) && t.Text.MayComeOf(s.Text)):
+	case t.mayBeConverted(s) && s.Text.End == t.Text.End && (t.isRecent(s) || s.Text.MayComeOf(t.Text) && t.Text.MayComeOf(s.Text)):
 		found.Misgiving = EndsAlike
 	case t.mayBeUnstashed(s) && t.isAt(s) && !t.IsHarmless:
 		found.Misgiving = Shorter
@@ -155,14 +155,14 @@ func (t *Trace) weighEqual(s *Save) Finding {
 	// Ends say nothing of a patch in the middle, which leaves the size as it was.
 	isSure := t.Equals(s.Print) || t.Ends != 0 && t.Ends == s.Ends && t.Size != t.SizeBefore && s.Size != s.SizeBefore
 	switch {
-	case t.reaches(s) && (isSure || t.IsRecent(s.Now)), t.IsStashed && s.By.IsVersionControl && (isSure || s.By.Unstashes):
+	case t.reaches(s) && (isSure || t.isRecent(s)), t.IsStashed && s.By.IsVersionControl && (isSure || s.By.Unstashes):
 		return Finding{IsCopy: true}
-	case t.IsHarmless && (!t.IsCrowded || !t.IsRecent(s.Now)):
+	case t.IsHarmless && (!t.IsCrowded || !t.isRecent(s)):
 	case isSure && (t.IsHarmless || s.Size < ByChance || t.isRerun(s)):
 		return Finding{Misgiving: MadeAgain}
 	case isSure:
 		return Finding{IsCopy: true}
-	case t.IsRecent(s.Now) || s.Size != s.SizeBefore && !s.IsEdit:
+	case t.isRecent(s) || s.Size != s.SizeBefore && !s.IsEdit:
 		return Finding{Misgiving: MayBeCopy}
 	}
 	return Finding{}
@@ -212,7 +212,7 @@ func (t *Trace) mayBeLike(s *Save) bool {
 	} else if s.By.IsVersionControl {
 		return t.mayBeUnstashed(s)
 	}
-	return s.Size < s.SizeBefore && !s.IsEdit || s.shortens() && t.IsRecent(s.Now)
+	return s.Size < s.SizeBefore && !s.IsEdit || s.shortens() && t.isRecent(s)
 }
 
 // IsClearedBy reports whether a person who accepts a save vouches for these bytes.
@@ -221,12 +221,9 @@ func (t *Trace) IsClearedBy(s *Save) bool {
 	return t.Draft == s.Draft && !t.IsStashed || t.MayEqual(s.Print) && (isOwn || s.Size > 0 && (t.Equals(s.Print) || t.Sum == 0))
 }
 
-func (t *Trace) isAt(s *Save) bool    { return t.File == s.File || t.Name == s.Name }
-func (t *Trace) isRerun(s *Save) bool { return s.Writer != 0 && s.Writer == t.Writer }
-
-// IsRecent reports whether its file has these bytes, or had them until lately.
-func (t *Trace) IsRecent(now int64) bool { return t.Ended == 0 || now-t.Ended <= lately }
-
+func (t *Trace) isAt(s *Save) bool     { return t.File == s.File || t.Name == s.Name }
+func (t *Trace) isRerun(s *Save) bool  { return s.Writer != 0 && s.Writer == t.Writer }
+func (t *Trace) isRecent(s *Save) bool { return t.Ended == 0 || s.Now-t.Ended <= lately }
 func (t *Trace) outlasts(s *Save) bool { return t.Ended == 0 || s.Began < t.Ended }
 
 // reaches reports whether a save's program could have got the bytes from a reader. After a discard or an overwrite, a job has meant to make them afresh.

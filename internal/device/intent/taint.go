@@ -111,11 +111,11 @@ func (j *Judge) isProduct(n Inode) bool {
 	return is && !j.isShared(n)
 }
 
-// noteProductRead goes on only while a hold is recent, since a cache may never be made anew.
+// noteProductRead goes on only while a file is held, since a cache may never be made anew.
 func (j *Judge) noteProductRead(h *Handle) {
 	info, _ := j.cfg.Processes.Describe(h.Opener)
-	isRecent := func(t *held.Trace) bool { return !t.IsUnjudged && t.IsRecent(j.tick()) }
-	if (!info.IsShell || info.IsFork) && !info.IsVersionControl && slices.ContainsFunc(j.ledger.Traces(), isRecent) {
+	isHeld := func(t *held.Trace) bool { return !t.IsUnjudged && t.Ended == 0 }
+	if (!info.IsShell || info.IsFork) && !info.IsVersionControl && slices.ContainsFunc(j.ledger.Traces(), isHeld) {
 		j.ledger.NoteProductIntake(finished.ID(h.Opener))
 	}
 }

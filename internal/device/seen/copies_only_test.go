@@ -8,7 +8,7 @@ import (
 
 func TestACopyOfOneFileIsToldFromThatOfATree(t *testing.T) {
 	copiesOnly := func(to string, from ...string) bool {
-		return (&Program{named: Operands{from, to}, isNamed: true}).CopiesOnlyTo("film/data/data")
+		return (&Program{named: Operands{From: from, To: to}, isNamed: true}).CopiesOnlyTo("film/data/data")
 	}
 	require.True(t, copiesOnly("/mount/film/data/data", "/card/clip"))
 	require.True(t, copiesOnly("/mount/film/data", "/card/data"))
