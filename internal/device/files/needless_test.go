@@ -86,3 +86,19 @@ func TestAClosedSaveThatAwaitsItsProgramOutlastsACrash(t *testing.T) {
 		return !slices.Contains(s.story(), "doc=short")
 	})
 }
+
+func TestAReadersQuickSavesOfANewFileLeaveNothingInQuarantine(t *testing.T) {
+	eachWay(t, "they are in quarantine", func(t *testing.T, s *servers, reads bool) bool {
+		a, b := withSecrets(s)
+		editor := a.program()
+		if reads {
+			editor.read("a.key")
+		}
+		for _, text := range []string{"one", "two", "three"} {
+			editor.open("doc", overwrite).write(text).sync().close()
+		}
+		requireNoLeak(a, b)
+		require.ElementsMatch(t, []string{"one", "two", "three"}, append(a.quarantined(), s.savesOfDoc()...))
+		return len(a.quarantined()) > 0
+	})
+}
