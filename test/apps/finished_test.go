@@ -1,6 +1,7 @@
 package apps
 
 import (
+	"context"
 	"fmt"
 	"maps"
 	"os"
@@ -8,7 +9,9 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -418,6 +421,35 @@ func TestBuildsSyncUnaided(t *testing.T) {
 		done
 		git checkout -q . && git gc -q && ./mapped && ./hello`)
 	requireUntroubled(t, bed)
+}
+
+func TestAClientThatCannotSeeProgramsTakesOverNoMount(t *testing.T) {
+	need(t, "unshare", "gcc")
+	if os.Geteuid() != 0 {
+		t.Skip("namespaces need root")
+	}
+	bed, a, _ := pair(t)
+	argv := slices.Concat(hidepid, []string{buildOldKernel(t, 1)}, fewerRights, a.Argv)
+	a.Write("doc", goodText)
+	bed.Sync()
+	reader := shell(t, a.Path("."), "exec 3<doc; echo; exec sleep 600")
+	said, err := reader.StdoutPipe()
+	require.NoError(t, err)
+	require.NoError(t, reader.Start())
+	_, err = said.Read(make([]byte, 1))
+	require.NoError(t, err)
+	bed.End("dev1", syscall.SIGKILL)
+
+	ctx, cancel := context.WithTimeout(t.Context(), testbed.Patience)
+	defer cancel()
+	client := exec.CommandContext(ctx, argv[0], argv[1:]...)
+	client.WaitDelay = time.Second
+	output, err := client.CombinedOutput()
+	require.EqualError(t, err, "exit status 1")
+	require.Contains(t, string(output), "hidepid")
+	require.NoError(t, reader.Process.Kill())
+	require.Error(t, reader.Wait())
+	bed.Restart("dev1")
 }
 
 func TestAClientThatCannotSeeProgramsRefuses(t *testing.T) {

@@ -62,7 +62,7 @@ type Mount struct {
 func New(cfg Config) *Mount {
 	m := &Mount{Config: cfg, invalidator: newInvalidator(), Table: process.NewTable()}
 	m.HasOtherUsers, m.Source = cfg.AllowOther, cfg.State
-	if cfg.Keeps && cfg.Memory != "" {
+	if cfg.Keeps && cfg.Memory != "" && process.Check() == nil { // A client that may not mount takes over no mount either.
 		m.borrow()
 	}
 	return m
