@@ -61,3 +61,13 @@ A later sitting, with the fixes of restores, busy files, room and the audit as w
 | 16 KiB save, 2 devices, p50 / p99 ms | 9.4 / 14.0, 10.0 / 16.7, 10.5 / 18.3 | 10.6 / 14.3, 10.8 / 15.0, 10.6 / 15.9 |
 | 10,000 files of 4 KiB, s | 12.6, 12.6, 12.8 | 13.5, 14.0, 13.4 |
 | 1 GiB, first write to readable, s | 5.33, 3.71, 1.61 | 1.53, 1.72, 1.61 |
+
+A last sitting agreed, with sealed notes, places for writers and the dating of waiting commits:
+
+| Work | `5bf5791d` | `fd047ebe` |
+|---|---|---|
+| 16 KiB save, 2 devices, p50 / p99 ms | 9.5 / 14.0, 10.2 / 13.6, 10.6 / 15.4 | 11.0 / 16.6, 10.8 / 15.9, 10.9 / 15.5 |
+| 10,000 files of 4 KiB, s | 13.2, 13.6, 13.2 | 13.9, 13.6, 13.8 |
+| 1 GiB, first write to readable, s | 6.78, 1.77, 1.63 | 1.74, 1.74, 1.79 |
+
+That is 7% for a lone save and 4% for many small files. It does not show what a busy renderer's new picture now waits, which is up to 250 ms.

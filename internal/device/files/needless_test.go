@@ -102,3 +102,26 @@ func TestAReadersQuickSavesOfANewFileLeaveNothingInQuarantine(t *testing.T) {
 		return len(a.quarantined()) > 0
 	})
 }
+
+func TestALostIndexQuarantinesNoRevisionBeneathAnUnsentMove(t *testing.T) {
+	eachWay(t, "in quarantine", func(t *testing.T, s *servers, isMoved bool) bool {
+		a, b := s.join("a"), s.join("b")
+		rollBack := a.backUpIndex()
+		b.mkdir("shots")
+		b.write("shots/doc", "first")
+		settle(b, a)
+		time.Sleep(time.Minute)
+		if a.disconnect(); isMoved {
+			a.rename("shots", "takes")
+		}
+		b.write("shots/doc", "second")
+		b.wait()
+		time.Sleep(time.Minute)
+		a.kill()
+		rollBack()
+		a.start()
+		a.connect()
+		require.Equal(t, "second", requireSame(a, b)["shots/doc"])
+		return len(a.quarantined()) > 0
+	})
+}

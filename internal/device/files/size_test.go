@@ -11,7 +11,7 @@ import (
 )
 
 // maxLines only ever goes down, as parts leave. The goal is 12,500.
-const maxLines = 14250
+const maxLines = 14188
 
 func TestTheCoreDoesNotGrow(t *testing.T) {
 	names, err := filepath.Glob("*.go")
