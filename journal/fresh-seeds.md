@@ -58,6 +58,12 @@ The goal was 50 in a row, and was missed. These ran six at a time. One more fix,
 | 9801 to 9850 | `19b7beb3` | 120 to 990, mostly about 425 | 39 passed, at most 12 in a row. [9801, 9802, 9806, 9815, 9817, 9830 to 9833, 9844 and 9845 did not](bugs/found-by-ninety-three-seeds.md#open) |
 | 9426, 9710, 9851 and 9852, `-often lost-part` | `a9f19cbd`, which has that fix | | All passed, four at a time |
 
+### The last fifty
+
+| Seeds | Commit | Load | Result |
+|---|---|---|---|
+| 11001 to 11050 | `fd047ebe` | 80 to 1,000 | 46 passed. In 11011, 11018, 11032 and 11038 [a healthy revision was quarantined](bugs/a-revision-beneath-an-unsent-move-is-quarantined.md) after a lost or old index. No other rule broke |
+
 ## The campaign
 
 `vouch-sim campaign --seed N --faults 100000`.
