@@ -7,7 +7,7 @@ import (
 	"slices"
 	"time"
 
-	"vouch/internal/device/safe"
+	"vouch/internal/device/rules/safe"
 	"vouch/internal/wire"
 )
 

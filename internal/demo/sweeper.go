@@ -12,7 +12,7 @@ import (
 	"github.com/gofrs/flock"
 
 	"vouch/internal/device"
-	"vouch/internal/device/mount"
+	"vouch/internal/device/front/mount"
 )
 
 // SweepFlag is the one with which the program's "demo" command must call Sweep.

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"vouch/internal/device/report"
+	"vouch/internal/device/rules/report"
 )
 
 // respite is how long a kind stays away once its notice has gone, so that a job which goes on failing does not nag.

@@ -7,7 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"vouch/internal/desktop"
-	"vouch/internal/device/report"
+	"vouch/internal/device/rules/report"
 )
 
 func TestAButtonNamesItsFileAsItWasFirstShown(t *testing.T) {

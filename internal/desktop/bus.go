@@ -12,7 +12,7 @@ import (
 
 	"github.com/godbus/dbus/v5"
 
-	"vouch/internal/device/report"
+	"vouch/internal/device/rules/report"
 )
 
 // The Desktop Notifications Specification's names.

@@ -9,7 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"vouch/internal/desktop"
-	"vouch/internal/device/report"
+	"vouch/internal/device/rules/report"
 )
 
 func held(count int) (all []report.Problem) {

@@ -13,7 +13,7 @@ import (
 	"github.com/dustin/go-humanize"
 
 	"vouch/internal/cli/cliutil"
-	"vouch/internal/device/report"
+	"vouch/internal/device/rules/report"
 )
 
 const (

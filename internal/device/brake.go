@@ -9,18 +9,18 @@ import (
 	"vouch/internal/brake"
 	"vouch/internal/clock"
 	"vouch/internal/device/files"
-	"vouch/internal/device/local"
+	"vouch/internal/device/front/socket"
 	"vouch/internal/link"
 	"vouch/internal/wire"
 )
 
 // What commands ask about the brake.
 const (
-	CallApprove local.Call[string, Decision] = "approve"
-	CallDiscard local.Call[string, Decision] = "discard held or braked"
+	CallApprove socket.Call[string, Decision] = "approve"
+	CallDiscard socket.Call[string, Decision] = "discard held or braked"
 	// These say whether a path that does not exist has changes to discard, or a history.
-	CallHasUnsent  local.Call[string, bool] = "has unsent"
-	CallHasHistory local.Call[string, bool] = "has history"
+	CallHasUnsent  socket.Call[string, bool] = "has unsent"
+	CallHasHistory socket.Call[string, bool] = "has history"
 )
 
 const (
@@ -54,14 +54,18 @@ type Damage struct {
 	Since   time.Time
 }
 
-func (d *Device) serveBrake(mux local.Mux) {
-	query(d, mux, CallApprove, func(ctx context.Context, path string, _ *local.Stream) (Decision, error) { return d.Approve(ctx, path) })
-	query(d, mux, CallDiscard, func(ctx context.Context, path string, _ *local.Stream) (Decision, error) { return d.Discard(ctx, path) })
-	query(d, mux, CallHasUnsent, func(ctx context.Context, path string, _ *local.Stream) (bool, error) {
+func (d *Device) serveBrake(mux socket.Mux) {
+	query(d, mux, CallApprove, func(ctx context.Context, path string, _ *socket.Stream) (Decision, error) {
+		return d.Approve(ctx, path)
+	})
+	query(d, mux, CallDiscard, func(ctx context.Context, path string, _ *socket.Stream) (Decision, error) {
+		return d.Discard(ctx, path)
+	})
+	query(d, mux, CallHasUnsent, func(ctx context.Context, path string, _ *socket.Stream) (bool, error) {
 		unsent, err := d.core.Unsent(ctx, path)
 		return unsent > 0, err
 	})
-	query(d, mux, CallHasHistory, func(ctx context.Context, path string, _ *local.Stream) (bool, error) { return d.hasHistory(ctx, path) })
+	query(d, mux, CallHasHistory, func(ctx context.Context, path string, _ *socket.Stream) (bool, error) { return d.hasHistory(ctx, path) })
 }
 
 func (d *Device) hasHistory(ctx context.Context, path string) (bool, error) {

@@ -14,8 +14,8 @@ import (
 	"syscall"
 	"time"
 
-	"vouch/internal/device/report"
-	"vouch/internal/device/status"
+	"vouch/internal/device/files/status"
+	"vouch/internal/device/rules/report"
 	"vouch/internal/link"
 	"vouch/internal/rewind"
 	"vouch/internal/wire"

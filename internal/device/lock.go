@@ -13,9 +13,9 @@ import (
 
 	"github.com/gofrs/flock"
 
-	"vouch/internal/device/local"
-	"vouch/internal/device/mount"
-	"vouch/internal/device/tether"
+	"vouch/internal/device/front/mount"
+	"vouch/internal/device/front/socket"
+	"vouch/internal/device/front/tether"
 )
 
 const (
@@ -47,7 +47,7 @@ func (d *Device) take(lock *flock.Flock) error {
 		if locked, err := lock.TryLock(); err != nil || locked {
 			return err
 		}
-		if _, err := CallStatus.Do(ctx, d.state, false, local.Watcher{}); err == nil {
+		if _, err := CallStatus.Do(ctx, d.state, false, socket.Watcher{}); err == nil {
 			break
 		}
 		// A keeper frees it without ending the connection.

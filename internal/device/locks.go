@@ -8,17 +8,17 @@ import (
 	"syscall"
 	"time"
 
-	"vouch/internal/device/local"
-	"vouch/internal/device/locks"
-	"vouch/internal/device/report"
+	"vouch/internal/device/front/socket"
+	"vouch/internal/device/rules/report"
+	"vouch/internal/device/sync/locks"
 	"vouch/internal/wire"
 )
 
 // The calls about locks that hold across devices.
 const (
-	CallLock   local.Call[string, local.None]   = "lock"
-	CallUnlock local.Call[string, bool]         = "unlock" // False if it was not locked.
-	CallLocks  local.Call[local.None, LockList] = "locks"
+	CallLock   socket.Call[string, socket.None]   = "lock"
+	CallUnlock socket.Call[string, bool]          = "unlock" // False if it was not locked.
+	CallLocks  socket.Call[socket.None, LockList] = "locks"
 )
 
 // partingPatience is how long a device that is stopping or pausing tries to give back its automatic locks.
@@ -30,10 +30,10 @@ type LockList struct {
 	Stale string // Why the servers could not confirm it.
 }
 
-func (d *Device) serveLocks(mux local.Mux) {
-	order(d, mux, CallLock, func(ctx context.Context, path string, _ *local.Stream) error { return d.Lock(ctx, path) })
-	query(d, mux, CallUnlock, func(ctx context.Context, path string, _ *local.Stream) (bool, error) { return d.Unlock(ctx, path) })
-	query(d, mux, CallLocks, func(ctx context.Context, _ local.None, _ *local.Stream) (list LockList, _ error) {
+func (d *Device) serveLocks(mux socket.Mux) {
+	order(d, mux, CallLock, func(ctx context.Context, path string, _ *socket.Stream) error { return d.Lock(ctx, path) })
+	query(d, mux, CallUnlock, func(ctx context.Context, path string, _ *socket.Stream) (bool, error) { return d.Unlock(ctx, path) })
+	query(d, mux, CallLocks, func(ctx context.Context, _ socket.None, _ *socket.Stream) (list LockList, _ error) {
 		if err := d.locks.CatchUp(ctx, d.folderIDs()...); err != nil {
 			list.Stale = err.Error()
 		}

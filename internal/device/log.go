@@ -10,7 +10,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
-	"vouch/internal/device/report"
+	"vouch/internal/device/rules/report"
 	"vouch/internal/doubt"
 	"vouch/internal/link"
 	"vouch/internal/wire"

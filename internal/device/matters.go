@@ -3,12 +3,12 @@ package device
 import (
 	"slices"
 
-	"vouch/internal/device/local"
-	"vouch/internal/device/report"
+	"vouch/internal/device/front/socket"
+	"vouch/internal/device/rules/report"
 )
 
 // CallMatters lists the problems that a person has to see to.
-const CallMatters local.Call[local.None, []report.Problem] = "matters"
+const CallMatters socket.Call[socket.None, []report.Problem] = "matters"
 
 // matters leaves out colleagues' conflicts, and does not wait for the mount, since it is asked again and again.
 func (d *Device) matters() []report.Problem {

@@ -7,7 +7,7 @@ import (
 	"slices"
 	"strings"
 
-	"vouch/internal/device/mount"
+	"vouch/internal/device/front/mount"
 	"vouch/internal/identity"
 )
 

@@ -10,9 +10,9 @@ import (
 	"golang.org/x/sys/unix"
 
 	"vouch/internal/device/files"
-	"vouch/internal/device/seenfile"
-	"vouch/internal/device/shm"
-	"vouch/internal/device/waiting"
+	"vouch/internal/device/programs/seenfile"
+	"vouch/internal/device/store/shm"
+	"vouch/internal/device/upkeep/unsentlog"
 	"vouch/internal/disk"
 	"vouch/internal/identity"
 )
@@ -41,7 +41,7 @@ func (d *Device) openOutside(cfg *files.Config) {
 		d.log.Warn("a crash will lose the record of what running programs have read", "error", err)
 	}
 	cfg.NotesKey = d.credentials.Secret("notes of unsent work")
-	if cfg.Lasting, err = open(outside.Lasting(waiting.UnsentName)); err != nil {
+	if cfg.Lasting, err = open(outside.Lasting(unsentlog.UnsentName)); err != nil {
 		d.log.Warn("cannot note the unsent work on a disk outside the state directory", "error", err)
 	}
 }
@@ -75,7 +75,7 @@ func FreeMemory(state string) error {
 		return err
 	}
 	outside := outsideOf(state, credentials)
-	if notes, err := outside.Lasting(waiting.UnsentName); err == nil {
+	if notes, err := outside.Lasting(unsentlog.UnsentName); err == nil {
 		_ = os.RemoveAll(notes)
 	}
 	path, err := outside.Directory()

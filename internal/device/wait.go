@@ -11,10 +11,10 @@ import (
 
 	"vouch/internal/access"
 	"vouch/internal/clock"
-	"vouch/internal/device/local"
-	"vouch/internal/device/quarantine"
-	"vouch/internal/device/report"
-	"vouch/internal/device/verdict"
+	"vouch/internal/device/front/socket"
+	"vouch/internal/device/rules/report"
+	"vouch/internal/device/store/quarantine"
+	"vouch/internal/device/store/verdict"
 )
 
 const tellPatience = 3 * time.Second
@@ -28,7 +28,7 @@ var (
 // those that wait for a person, and without one those that went to quarantine meanwhile.
 func WaitAt(ctx context.Context, state string) (stopped []report.Problem, _ error) {
 	var listed bytes.Buffer
-	_, err := CallWait.Do(ctx, state, false, local.Watcher{Output: &listed})
+	_, err := CallWait.Do(ctx, state, false, socket.Watcher{Output: &listed})
 	if listed.Len() > 0 {
 		err = errors.Join(err, gob.NewDecoder(&listed).Decode(&stopped))
 	}
@@ -65,7 +65,7 @@ func (d *Device) takeLeave() {
 	d.tellHeld(context.Background())
 }
 
-func (d *Device) waitOrStop(ctx context.Context, s *local.Stream) error {
+func (d *Device) waitOrStop(ctx context.Context, s *socket.Stream) error {
 	var stopped []report.Problem
 	defer d.tellHeld(ctx)
 	before, _ := d.Quarantine().List() // What cannot be listed counts as new.

@@ -5,7 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"vouch/internal/device/quarantine"
+	"vouch/internal/device/store/quarantine"
 )
 
 func TestWaitNamesOnlyWorkThatWasSetAsideMeanwhile(t *testing.T) {

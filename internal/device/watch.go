@@ -7,15 +7,15 @@ import (
 	"strings"
 	"syscall"
 
-	"vouch/internal/device/local"
-	"vouch/internal/device/watch"
+	"vouch/internal/device/files/watch"
+	"vouch/internal/device/front/socket"
 )
 
 // CallWatch lasts until its caller hangs up. Its output is a gob stream of []watch.Change,
 // and the first, which is empty, says that no later change will be missed.
-const CallWatch local.Call[string, local.None] = "watch"
+const CallWatch socket.Call[string, socket.None] = "watch"
 
-func (d *Device) serveWatch(ctx context.Context, path string, stream *local.Stream) (local.None, error) {
+func (d *Device) serveWatch(ctx context.Context, path string, stream *socket.Stream) (socket.None, error) {
 	if folder, _, _ := strings.Cut(path, "/"); folder != "" {
 		if _, err := d.locate(folder); err != nil && !errors.Is(err, syscall.EIO) {
 			return false, err

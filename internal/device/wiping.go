@@ -11,8 +11,8 @@ import (
 	"time"
 
 	"vouch/internal/clock"
-	"vouch/internal/device/report"
-	"vouch/internal/device/wipe"
+	"vouch/internal/device/rules/report"
+	"vouch/internal/device/upkeep/wipe"
 	"vouch/internal/disk"
 	"vouch/internal/identity"
 	"vouch/internal/link"

@@ -12,7 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"vouch/internal/blockcodec"
-	"vouch/internal/device/syncer"
+	"vouch/internal/device/sync/syncer"
 	"vouch/internal/identity"
 	"vouch/internal/link"
 	"vouch/internal/rpc"

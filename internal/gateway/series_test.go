@@ -9,9 +9,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"vouch/internal/blockcodec"
-	"vouch/internal/device/entry"
-	"vouch/internal/device/outbox"
-	"vouch/internal/device/syncer"
+	"vouch/internal/device/rules/entry"
+	"vouch/internal/device/rules/outbox"
+	"vouch/internal/device/sync/syncer"
 	"vouch/internal/gateway"
 	"vouch/internal/rpc/rpctest"
 	"vouch/internal/wire"

@@ -12,7 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"vouch/internal/blockcodec"
-	"vouch/internal/device/fetch"
+	"vouch/internal/device/rules/fetch"
 	"vouch/internal/gateway"
 	"vouch/internal/identity"
 	"vouch/internal/rpc/rpctest"

@@ -25,7 +25,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"vouch/internal/demo"
-	"vouch/internal/device/mount"
+	"vouch/internal/device/front/mount"
 	"vouch/internal/node"
 	"vouch/internal/testbed/apart"
 )

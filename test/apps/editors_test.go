@@ -11,7 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"vouch/internal/device"
-	"vouch/internal/device/local"
+	"vouch/internal/device/front/socket"
 	"vouch/internal/testbed"
 )
 
@@ -81,7 +81,7 @@ func TestLibreOfficeGoesOnSavingAfterItLosesARace(t *testing.T) {
 			for now := before; os.SameFile(before, now) && t.Context().Err() == nil; now, _ = os.Stat(a.Path(name)) {
 				time.Sleep(200 * time.Microsecond)
 			}
-			_, err := device.CallPause.Do(t.Context(), a.State, false, local.Watcher{})
+			_, err := device.CallPause.Do(t.Context(), a.State, false, socket.Watcher{})
 			resumed <- err
 		}()
 		editor.do("save")

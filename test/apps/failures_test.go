@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"testing"
 
-	"vouch/internal/device/process"
+	"vouch/internal/device/front/process"
 	"vouch/internal/testbed"
 	"vouch/internal/testbed/known"
 

@@ -16,7 +16,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"vouch/internal/device/process"
+	"vouch/internal/device/front/process"
 	"vouch/internal/testbed"
 )
 

@@ -9,7 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"vouch/internal/device/process"
+	"vouch/internal/device/front/process"
 	"vouch/internal/testbed"
 	"vouch/internal/testbed/known"
 )

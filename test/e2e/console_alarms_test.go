@@ -11,8 +11,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"vouch/internal/device"
-	"vouch/internal/device/local"
-	"vouch/internal/device/report"
+	"vouch/internal/device/front/socket"
+	"vouch/internal/device/rules/report"
 	"vouch/internal/health"
 	"vouch/internal/testbed"
 )
@@ -132,7 +132,7 @@ func TestTheBrakesButtonsSettleOnlyTheStopThatTheyShowed(t *testing.T) {
 	bed := startWithFiles(t)
 	d := bed.Device(2)
 	shown := func() (flag string) {
-		status, err := device.CallStatus.Do(t.Context(), d.State, false, local.Watcher{})
+		status, err := device.CallStatus.Do(t.Context(), d.State, false, socket.Watcher{})
 		require.NoError(t, err)
 		for _, problem := range status.Problems {
 			if problem.Kind == report.Braked {

@@ -6,7 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"vouch/internal/device/report"
+	"vouch/internal/device/rules/report"
 	"vouch/internal/testbed"
 )
 

@@ -10,8 +10,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"vouch/internal/device/shm"
-	"vouch/internal/device/waiting"
+	"vouch/internal/device/store/shm"
+	"vouch/internal/device/upkeep/unsentlog"
 	"vouch/internal/identity"
 	"vouch/internal/testbed"
 )
@@ -24,9 +24,9 @@ func TestUnsentWorkIsNamedThoughTheMachineRestartsBeforeTheStateIsPutBack(t *tes
 	require.NoError(t, err)
 	outside := shm.For(ana.State, ana.Name+string(credentials.Cluster()))
 	notes := func() string {
-		dir, err := outside.Lasting(waiting.UnsentName)
+		dir, err := outside.Lasting(unsentlog.UnsentName)
 		require.NoError(t, err)
-		text, err := os.ReadFile(filepath.Join(dir, waiting.UnsentName))
+		text, err := os.ReadFile(filepath.Join(dir, unsentlog.UnsentName))
 		require.NoError(t, err)
 		return string(text)
 	}

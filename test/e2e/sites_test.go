@@ -14,7 +14,7 @@ import (
 
 	"vouch/internal/cluster"
 	"vouch/internal/demo"
-	"vouch/internal/device/syncer"
+	"vouch/internal/device/sync/syncer"
 	"vouch/internal/health"
 	"vouch/internal/identity"
 	"vouch/internal/node"

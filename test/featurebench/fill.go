@@ -11,7 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"vouch/internal/device"
-	"vouch/internal/device/syncer"
+	"vouch/internal/device/sync/syncer"
 	"vouch/internal/identity"
 	"vouch/internal/link"
 	"vouch/internal/rpc"

@@ -156,7 +156,7 @@ func TestTheCheckerCatchesEachBrokenBuild(t *testing.T) {
 			"internal/meta/folder/ops.go", "return !bytes.Equal(s.basis, s.head.ContentId)", "return false",
 		}},
 		{check.NoPoison, "reads are not verified", small(6, `{ at = "1s", kind = "bit_flip", count = 6 }, { at = "3s", kind = "bit_flip", count = 6 }`), edit{
-			"internal/device/record/sums.go", "if Sum(PageOf(data, i)) != s[first+i] {", "if i < 0 {",
+			"internal/device/store/record/sums.go", "if Sum(PageOf(data, i)) != s[first+i] {", "if i < 0 {",
 		}},
 		{check.InOrder, "a catch-up is out of order", small(0, `{ at = "0.5s", kind = "offline", count = 2, lasts = "1.5s" }`), edit{
 			"internal/link/subscribe.go", "update.Revisions, update.After = fresh, s.cursor", "update.Revisions, update.After = fresh, s.cursor; slices.Reverse(fresh[:len(fresh)-1])",

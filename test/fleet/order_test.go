@@ -19,7 +19,7 @@ saves = { per_second = 60, sizes = [{ bytes = 2000, weight = 5 }, { bytes = 3000
 
 func TestTheCheckerCatchesAnEffectBeforeItsCause(t *testing.T) {
 	t.Parallel()
-	overtakes := edit{"internal/device/order/commit.go", "if !o.Ready {", "if !o.Ready && o.Op.Verb == wire.Op_CREATE { continue }; if !o.Ready {"}
+	overtakes := edit{"internal/device/rules/order/commit.go", "if !o.Ready {", "if !o.Ready && o.Op.Verb == wire.Op_CREATE { continue }; if !o.Ready {"}
 	showsLate := edit{"internal/device/files/follow.go", "stored := &entry.Stored{Content: e.Remote.Content}", `
 		if k := e.key; e.Remote.Content.GetSize() > 1<<20 && time.Since(c.incoming[k].since) < time.Second {
 			c.spawn(func() { c.pause(time.Second); c.locked(func() { c.revisit(c.get(k)) }) })

@@ -17,7 +17,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"vouch/internal/device/mount"
+	"vouch/internal/device/front/mount"
 	"vouch/internal/testbed"
 )
 

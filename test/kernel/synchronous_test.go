@@ -12,7 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
-	"vouch/internal/device/shm"
+	"vouch/internal/device/store/shm"
 	"vouch/internal/testbed"
 )
 

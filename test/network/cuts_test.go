@@ -19,7 +19,7 @@ import (
 
 	"vouch/internal/blockcodec"
 	"vouch/internal/cluster"
-	"vouch/internal/device/syncer"
+	"vouch/internal/device/sync/syncer"
 	"vouch/internal/identity"
 	"vouch/internal/link"
 	"vouch/internal/node"

@@ -20,7 +20,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"vouch/internal/cluster"
-	"vouch/internal/device/syncer"
+	"vouch/internal/device/sync/syncer"
 	"vouch/internal/identity"
 	"vouch/internal/link"
 	"vouch/internal/rpc"

@@ -13,7 +13,7 @@ import (
 	"time"
 
 	"vouch/internal/clock"
-	"vouch/internal/device/syncer"
+	"vouch/internal/device/sync/syncer"
 	"vouch/internal/identity"
 	"vouch/internal/link"
 	"vouch/internal/rpc"

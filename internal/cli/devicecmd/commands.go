@@ -13,7 +13,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"vouch/internal/device/local"
+	"vouch/internal/device/front/socket"
 )
 
 // Commands returns every device command.
@@ -42,12 +42,12 @@ func withState(commands ...*cobra.Command) []*cobra.Command {
 }
 
 // ask makes a call on a device, showing progress if it takes a while.
-func ask[Request, Reply any](cmd *cobra.Command, state string, call local.Call[Request, Reply], request Request) (Reply, error) {
+func ask[Request, Reply any](cmd *cobra.Command, state string, call socket.Call[Request, Reply], request Request) (Reply, error) {
 	return askInto(cmd, cmd.OutOrStdout(), state, call, request, formatBytes)
 }
 
 // askInto is ask with a choice of where the output goes, and of what progress counts.
-func askInto[Request, Reply any](cmd *cobra.Command, output io.Writer, state string, call local.Call[Request, Reply], request Request, unit func(int64) string) (Reply, error) {
+func askInto[Request, Reply any](cmd *cobra.Command, output io.Writer, state string, call socket.Call[Request, Reply], request Request, unit func(int64) string) (Reply, error) {
 	var latest atomic.Pointer[[2]int64]
 	var pace pace
 	began := time.Now()
@@ -57,7 +57,7 @@ func askInto[Request, Reply any](cmd *cobra.Command, output io.Writer, state str
 		}
 		return fmt.Sprintf("working, for %s so far", time.Since(began).Round(time.Second))
 	})()
-	reply, err := call.Do(cmd.Context(), state, request, local.Watcher{
+	reply, err := call.Do(cmd.Context(), state, request, socket.Watcher{
 		Output:   output,
 		Progress: func(done, total int64) { latest.Store(&[2]int64{done, total}) },
 	})
@@ -65,14 +65,14 @@ func askInto[Request, Reply any](cmd *cobra.Command, output io.Writer, state str
 }
 
 func explain(state string, err error) error {
-	if errors.Is(err, local.ErrNotRunning) {
+	if errors.Is(err, socket.ErrNotRunning) {
 		return fmt.Errorf("%w: start it with `vouch device --state %s`", err, state)
 	}
 	return err
 }
 
 // askDevice is ask for a command that takes no path.
-func askDevice[Request, Reply any](cmd *cobra.Command, call local.Call[Request, Reply], request Request) (reply Reply, err error) {
+func askDevice[Request, Reply any](cmd *cobra.Command, call socket.Call[Request, Reply], request Request) (reply Reply, err error) {
 	found, err := findDevice(cmd)
 	if err != nil {
 		return reply, err
@@ -117,7 +117,7 @@ func eachFolder(cmd *cobra.Command, at target, do func(cmd *cobra.Command, at ta
 }
 
 // calling makes a call that takes a path and has no reply.
-func calling(call local.Call[string, local.None]) func(*cobra.Command, target) error {
+func calling(call socket.Call[string, socket.None]) func(*cobra.Command, target) error {
 	return func(cmd *cobra.Command, at target) error {
 		_, err := ask(cmd, at.state, call, at.path)
 		return err

@@ -12,7 +12,7 @@ import (
 
 	"vouch/internal/cli/cliutil"
 	"vouch/internal/device"
-	"vouch/internal/device/report"
+	"vouch/internal/device/rules/report"
 )
 
 func conflictsCommand() *cobra.Command {

@@ -9,8 +9,8 @@ import (
 	"path/filepath"
 	"strings"
 
-	"vouch/internal/device/quarantine"
-	"vouch/internal/device/report"
+	"vouch/internal/device/rules/report"
+	"vouch/internal/device/store/quarantine"
 )
 
 // homeOf returns where an item would be restored to, or says why it must be given another place.

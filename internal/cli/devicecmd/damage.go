@@ -10,8 +10,8 @@ import (
 
 	"vouch/internal/cli/cliutil"
 	"vouch/internal/device"
-	"vouch/internal/device/quarantine"
-	"vouch/internal/device/report"
+	"vouch/internal/device/rules/report"
+	"vouch/internal/device/store/quarantine"
 )
 
 func acceptCommand() *cobra.Command {

@@ -13,8 +13,8 @@ import (
 
 	"vouch/internal/cli/cliutil"
 	"vouch/internal/device"
-	"vouch/internal/device/local"
-	"vouch/internal/device/mount"
+	"vouch/internal/device/front/mount"
+	"vouch/internal/device/front/socket"
 	"vouch/internal/disk"
 	"vouch/internal/identity"
 	"vouch/internal/rpc"
@@ -182,7 +182,7 @@ func checkFolders(ctx context.Context, state string, status device.Status) findi
 	}
 	ctx, cancel := context.WithTimeout(ctx, checkTimeout)
 	defer cancel()
-	took, err := device.CallProbe.Do(ctx, state, false, local.Watcher{})
+	took, err := device.CallProbe.Do(ctx, state, false, socket.Watcher{})
 	if err != nil {
 		return found("folders", failed, "the gateway is up but the servers behind it do not answer, so tell an administrator: %v", err)
 	}

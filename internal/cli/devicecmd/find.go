@@ -12,7 +12,7 @@ import (
 
 	"vouch/internal/cli/cliutil"
 	"vouch/internal/device"
-	"vouch/internal/device/mount"
+	"vouch/internal/device/front/mount"
 )
 
 const (

@@ -14,7 +14,7 @@ import (
 
 	"vouch/internal/cli/cliutil"
 	"vouch/internal/device"
-	"vouch/internal/device/report"
+	"vouch/internal/device/rules/report"
 	"vouch/internal/rewind"
 	"vouch/internal/wire"
 )

@@ -8,7 +8,7 @@ import (
 
 	"vouch/internal/cli/cliutil"
 	"vouch/internal/device"
-	"vouch/internal/device/report"
+	"vouch/internal/device/rules/report"
 )
 
 func ignoredCommand() *cobra.Command {

@@ -11,8 +11,8 @@ import (
 	"strings"
 	"time"
 
-	"vouch/internal/device/database"
-	"vouch/internal/device/quarantine"
+	"vouch/internal/device/rules/database"
+	"vouch/internal/device/store/quarantine"
 )
 
 // A database is malformed without its journal, and a journal spoils any other database. So they leave quarantine together.

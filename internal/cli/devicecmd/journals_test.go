@@ -9,8 +9,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"vouch/internal/device/quarantine"
-	"vouch/internal/device/report"
+	"vouch/internal/device/rules/report"
+	"vouch/internal/device/store/quarantine"
 	"vouch/internal/wire"
 )
 

@@ -10,7 +10,7 @@ import (
 
 	"vouch/internal/cli/cliutil"
 	"vouch/internal/device"
-	"vouch/internal/device/report"
+	"vouch/internal/device/rules/report"
 	"vouch/internal/wire"
 )
 

@@ -12,8 +12,8 @@ import (
 
 	"vouch/internal/desktop"
 	"vouch/internal/device"
-	"vouch/internal/device/local"
-	"vouch/internal/device/report"
+	"vouch/internal/device/front/socket"
+	"vouch/internal/device/rules/report"
 )
 
 func notifyCommand() *cobra.Command {
@@ -43,7 +43,7 @@ func (n notified) Problems(ctx context.Context) (string, []report.Problem, error
 	if err != nil {
 		return "", nil, err
 	}
-	all, err := device.CallMatters.Do(ctx, n.state, false, local.Watcher{})
+	all, err := device.CallMatters.Do(ctx, n.state, false, socket.Watcher{})
 	return settings.Mount, all, err
 }
 

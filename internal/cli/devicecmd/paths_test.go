@@ -9,8 +9,8 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/stretchr/testify/require"
 
-	"vouch/internal/device/quarantine"
-	"vouch/internal/device/report"
+	"vouch/internal/device/rules/report"
+	"vouch/internal/device/store/quarantine"
 )
 
 func TestAnEmptyPathIsRefusedBeforeAnythingIsDone(t *testing.T) {

@@ -10,7 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"vouch/internal/device"
-	"vouch/internal/device/tether"
+	"vouch/internal/device/front/tether"
 	"vouch/internal/heap"
 	"vouch/internal/logpipe"
 )

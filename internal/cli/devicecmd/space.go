@@ -13,7 +13,7 @@ import (
 	"vouch/internal/cli/cliutil"
 	"vouch/internal/config"
 	"vouch/internal/device"
-	"vouch/internal/device/space"
+	"vouch/internal/device/upkeep/space"
 )
 
 func pinCommand() *cobra.Command {

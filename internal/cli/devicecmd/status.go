@@ -16,8 +16,8 @@ import (
 	"vouch/internal/cli/cliutil"
 	"vouch/internal/clock"
 	"vouch/internal/device"
-	"vouch/internal/device/local"
-	"vouch/internal/device/report"
+	"vouch/internal/device/front/socket"
+	"vouch/internal/device/rules/report"
 )
 
 const (
@@ -65,7 +65,7 @@ func statusCommand() *cobra.Command {
 }
 
 func readStatus(ctx context.Context, state string) (device.Status, error) {
-	status, err := device.CallStatus.Do(ctx, state, false, local.Watcher{})
+	status, err := device.CallStatus.Do(ctx, state, false, socket.Watcher{})
 	// Scripts expect empty lists, not null.
 	status.Problems, status.Folders = append([]report.Problem{}, status.Problems...), append([]string{}, status.Folders...)
 	return status, explain(state, err)
@@ -278,7 +278,7 @@ If finished saves cannot leave until a person acts, this names them and exits 1.
 // awaitSync also waits for a device that is starting or restarting.
 func awaitSync(ctx context.Context, state string) ([]report.Problem, error) {
 	for ctx.Err() == nil {
-		if stopped, err := device.WaitAt(ctx, state); !errors.Is(err, local.ErrNotRunning) && ctx.Err() == nil {
+		if stopped, err := device.WaitAt(ctx, state); !errors.Is(err, socket.ErrNotRunning) && ctx.Err() == nil {
 			return stopped, err
 		}
 		clock.Sleep(ctx, 10*time.Millisecond)

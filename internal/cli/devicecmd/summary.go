@@ -6,7 +6,7 @@ import (
 	"regexp"
 	"strings"
 
-	"vouch/internal/device/report"
+	"vouch/internal/device/rules/report"
 )
 
 // examples is how many problems of one kind stand for the rest.

@@ -19,8 +19,8 @@ import (
 
 	"vouch/internal/cli/cliutil"
 	"vouch/internal/device"
-	"vouch/internal/device/local"
-	"vouch/internal/device/watch"
+	"vouch/internal/device/files/watch"
+	"vouch/internal/device/front/socket"
 )
 
 func watchCommand() *cobra.Command {
@@ -71,7 +71,7 @@ func printChanges(cmd *cobra.Command, at target, asJSON bool) error {
 	stream, into := io.Pipe()
 	defer stream.Close()
 	go func() {
-		_, err := device.CallWatch.Do(cmd.Context(), at.state, at.path, local.Watcher{Output: into})
+		_, err := device.CallWatch.Do(cmd.Context(), at.state, at.path, socket.Watcher{Output: into})
 		into.CloseWithError(err)
 	}()
 	batches, out := gob.NewDecoder(stream), bufio.NewWriter(cmd.OutOrStdout())
@@ -80,7 +80,7 @@ func printChanges(cmd *cobra.Command, at target, asJSON bool) error {
 	for begun := false; ; begun = true {
 		var batch []watch.Change
 		switch err := batches.Decode(&batch); {
-		case begun && errors.Is(err, local.ErrNotRunning):
+		case begun && errors.Is(err, socket.ErrNotRunning):
 			return errors.New("the device has stopped, so later changes are missing")
 		case err != nil:
 			return explain(at.state, err)

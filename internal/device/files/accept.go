@@ -7,10 +7,10 @@ import (
 	"slices"
 	"syscall"
 
-	"vouch/internal/device/database"
-	"vouch/internal/device/entry"
-	"vouch/internal/device/held"
-	"vouch/internal/device/verdict"
+	"vouch/internal/device/rules/database"
+	"vouch/internal/device/rules/entry"
+	"vouch/internal/device/rules/held"
+	"vouch/internal/device/store/verdict"
 )
 
 var errHotJournal = errors.New(held.ForJournal + ". Close it in its program, or open and close it with SQLite, and it syncs")

@@ -3,11 +3,11 @@ package files
 import (
 	"cmp"
 
-	"vouch/internal/device/aftermath"
-	"vouch/internal/device/content"
-	"vouch/internal/device/entry"
-	"vouch/internal/device/finished"
-	"vouch/internal/device/outbox"
+	"vouch/internal/device/programs/aftermath"
+	"vouch/internal/device/rules/entry"
+	"vouch/internal/device/rules/finished"
+	"vouch/internal/device/rules/outbox"
+	"vouch/internal/device/store/content"
 	"vouch/internal/device/tree"
 )
 

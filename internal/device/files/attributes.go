@@ -7,8 +7,8 @@ import (
 	"syscall"
 	"time"
 
-	"vouch/internal/device/content"
-	"vouch/internal/device/entry"
+	"vouch/internal/device/rules/entry"
+	"vouch/internal/device/store/content"
 	"vouch/internal/disk"
 	"vouch/internal/wire"
 )

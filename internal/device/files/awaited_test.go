@@ -9,7 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"vouch/internal/device/fetch"
+	"vouch/internal/device/rules/fetch"
 	"vouch/internal/wire"
 )
 

@@ -14,7 +14,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"vouch/internal/device/syncer"
+	"vouch/internal/device/sync/syncer"
 	"vouch/internal/gateway/series/seriestest"
 	"vouch/internal/sim/faultdisk"
 	"vouch/internal/wire"

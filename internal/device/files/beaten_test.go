@@ -12,7 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"vouch/internal/device/files"
-	"vouch/internal/device/watch"
+	"vouch/internal/device/files/watch"
 )
 
 func TestAColleaguesRevisionShowsWhileTheSaveThatLostToItIsQueued(t *testing.T) {

@@ -3,8 +3,8 @@ package files
 import (
 	"bytes"
 
-	"vouch/internal/device/settle"
-	"vouch/internal/device/sharing"
+	"vouch/internal/device/rules/settle"
+	"vouch/internal/device/rules/sharing"
 	"vouch/internal/wire"
 )
 

@@ -1,7 +1,7 @@
 package files
 
 import (
-	"vouch/internal/device/sharing"
+	"vouch/internal/device/rules/sharing"
 	"vouch/internal/wire"
 )
 

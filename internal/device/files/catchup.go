@@ -4,8 +4,8 @@ import (
 	"context"
 	"time"
 
-	"vouch/internal/device/content"
-	"vouch/internal/device/ignore"
+	"vouch/internal/device/rules/ignore"
+	"vouch/internal/device/store/content"
 	"vouch/internal/wire"
 )
 

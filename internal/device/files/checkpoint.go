@@ -4,9 +4,9 @@ import (
 	"cmp"
 	"errors"
 
-	"vouch/internal/device/database"
-	"vouch/internal/device/entry"
-	"vouch/internal/device/finished"
+	"vouch/internal/device/rules/database"
+	"vouch/internal/device/rules/entry"
+	"vouch/internal/device/rules/finished"
 )
 
 // applyLeftLog runs as a handle ends, on a database or its log. The commits that

@@ -7,13 +7,13 @@ import (
 	"syscall"
 	"time"
 
-	"vouch/internal/device/content"
-	"vouch/internal/device/database"
-	"vouch/internal/device/entry"
-	"vouch/internal/device/fetch"
-	"vouch/internal/device/journals"
-	"vouch/internal/device/order"
-	"vouch/internal/device/plan"
+	"vouch/internal/device/programs/dbfiles"
+	"vouch/internal/device/rules/database"
+	"vouch/internal/device/rules/entry"
+	"vouch/internal/device/rules/fetch"
+	"vouch/internal/device/rules/order"
+	"vouch/internal/device/rules/plan"
+	"vouch/internal/device/store/content"
 	"vouch/internal/wire"
 )
 
@@ -215,7 +215,7 @@ func (c *Core) fetchStart(n *node) error {
 	}
 	version := n.version.Retain()
 	c.unlock()
-	header, err := journals.Header(c.ctx, version)
+	header, err := dbfiles.Header(c.ctx, version)
 	version.Close()
 	if c.mu.Lock(); err == nil {
 		n.header = header

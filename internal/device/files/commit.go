@@ -5,7 +5,7 @@ import (
 	"slices"
 
 	"vouch/internal/clock"
-	"vouch/internal/device/outbox"
+	"vouch/internal/device/rules/outbox"
 	"vouch/internal/wire"
 )
 

@@ -1,7 +1,7 @@
 package files
 
 import (
-	"vouch/internal/device/finished"
+	"vouch/internal/device/rules/finished"
 )
 
 // A copier that is cut short never makes the new file that it has deleted one for.

@@ -6,10 +6,10 @@ import (
 	"maps"
 	"slices"
 
-	"vouch/internal/device/database"
-	"vouch/internal/device/finished"
-	"vouch/internal/device/settle"
-	"vouch/internal/device/timings"
+	"vouch/internal/device/rules/database"
+	"vouch/internal/device/rules/finished"
+	"vouch/internal/device/rules/settle"
+	"vouch/internal/device/rules/timings"
 )
 
 // copySettles reports whether a database that was copied in must wait longer for its journal.

@@ -4,18 +4,18 @@ import (
 	"os"
 	"slices"
 
-	"vouch/internal/device/database"
-	"vouch/internal/device/entry"
-	"vouch/internal/device/journals"
+	"vouch/internal/device/programs/dbfiles"
+	"vouch/internal/device/rules/database"
+	"vouch/internal/device/rules/entry"
 	"vouch/internal/device/tree"
 	"vouch/internal/wire"
 )
 
 func ask[T any](c *Core, f *folder, place *wire.Place, question func(database.Directory, string) T) T {
-	return journals.Ask(c.journals, f.shared(), place, question)
+	return dbfiles.Ask(c.journals, f.shared(), place, question)
 }
 
-func (v view) UseOf(k tree.Key) (use journals.Use) {
+func (v view) UseOf(k tree.Key) (use dbfiles.Use) {
 	if n := v.c.byEntry[ownKey(k)]; n != nil {
 		if use.Open, use.Writable, use.Updated, use.Header = len(n.handles) > 0, n.openForWriting(), n.openForUpdate(), n.header; n.work != nil {
 			use.Draft = n.work.draft

@@ -1,8 +1,8 @@
 package files
 
 import (
-	"vouch/internal/device/entry"
-	"vouch/internal/device/verdict"
+	"vouch/internal/device/rules/entry"
+	"vouch/internal/device/store/verdict"
 )
 
 // RecordAsTheThirdRelease leaves a database and its hot journal in the index as that release would have.

@@ -6,8 +6,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"vouch/internal/device/errand"
 	"vouch/internal/device/files"
+	"vouch/internal/device/upkeep/setaside"
 )
 
 var waysToSaveAgain = map[string]func(m *member, name, text string){
@@ -54,7 +54,7 @@ func TestOnlyFsyncedCopiesOfAHeldFileAreKeptWithoutBound(t *testing.T) {
 		a := s.join("a")
 		holdDoc(a)
 		for range 1023 {
-			_, err := a.Quarantine().KeepLink("shared/earlier", errand.CopyReason, "copy")
+			_, err := a.Quarantine().KeepLink("shared/earlier", setaside.CopyReason, "copy")
 			require.NoError(t, err)
 		}
 		for _, syncs := range []bool{false, false, true} {

@@ -4,8 +4,8 @@ import (
 	"slices"
 	"time"
 
-	"vouch/internal/device/database"
-	"vouch/internal/device/detour"
+	"vouch/internal/device/programs/detour"
+	"vouch/internal/device/rules/database"
 )
 
 // keepPaths runs before sync moves a directory. Package detour has the rule.

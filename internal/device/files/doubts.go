@@ -4,10 +4,10 @@ import (
 	"context"
 	"slices"
 
-	"vouch/internal/device/content"
-	"vouch/internal/device/entry"
-	"vouch/internal/device/finished"
-	"vouch/internal/device/marks"
+	"vouch/internal/device/rules/entry"
+	"vouch/internal/device/rules/finished"
+	"vouch/internal/device/store/content"
+	"vouch/internal/device/sync/latemarks"
 	"vouch/internal/device/tree"
 	"vouch/internal/doubt"
 	"vouch/internal/wire"
@@ -63,13 +63,13 @@ func (c *Core) doubter(n *node) func(reason string, holds bool) {
 
 const marksTable table = '!' // See marks.Owed.
 
-func (c *Core) owedMarks() marks.Owed {
+func (c *Core) owedMarks() latemarks.Owed {
 	spawn := func(work func(context.Context)) { c.spawn(func() { work(c.ctx) }) }
-	return marks.Owed{Index: c.index, Table: tree.Table(marksTable), Locked: c.locked, Spawn: spawn, Remote: c.cfg.Remote}
+	return latemarks.Owed{Index: c.index, Table: tree.Table(marksTable), Locked: c.locked, Spawn: spawn, Remote: c.cfg.Remote}
 }
 
 func (c *Core) keepDroppedMark(o *op) {
-	if marks.Dropped(o.Op, o.Outcome) {
+	if latemarks.Dropped(o.Op, o.Outcome) {
 		c.owedMarks().Add(o.folder.Id, o.Outcome.Seq, o.Outcome.Revision, o.Op.Doubt)
 	}
 }

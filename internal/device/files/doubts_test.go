@@ -10,8 +10,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"vouch/internal/device/files"
-	"vouch/internal/device/report"
-	"vouch/internal/device/watch"
+	"vouch/internal/device/files/watch"
+	"vouch/internal/device/rules/report"
 	"vouch/internal/wire"
 )
 

@@ -6,11 +6,11 @@ import (
 	"slices"
 	"syscall"
 
-	"vouch/internal/device/content"
-	"vouch/internal/device/database"
-	"vouch/internal/device/entry"
-	"vouch/internal/device/held"
-	"vouch/internal/device/intent"
+	"vouch/internal/device/programs/intent"
+	"vouch/internal/device/rules/database"
+	"vouch/internal/device/rules/entry"
+	"vouch/internal/device/rules/held"
+	"vouch/internal/device/store/content"
 	"vouch/internal/wire"
 )
 

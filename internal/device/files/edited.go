@@ -3,10 +3,10 @@ package files
 import (
 	"slices"
 
-	"vouch/internal/device/content"
-	"vouch/internal/device/entry"
-	"vouch/internal/device/rounds"
+	"vouch/internal/device/rules/entry"
+	"vouch/internal/device/store/content"
 	"vouch/internal/device/tree"
+	"vouch/internal/device/upkeep/rounds"
 )
 
 // LeaveBodies gives a body of its own to each unsent save that the index names, if

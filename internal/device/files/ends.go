@@ -3,12 +3,12 @@ package files
 import (
 	"io"
 
-	"vouch/internal/device/content"
-	"vouch/internal/device/database"
-	"vouch/internal/device/finished"
-	"vouch/internal/device/format"
-	"vouch/internal/device/held"
-	"vouch/internal/device/intent"
+	"vouch/internal/device/programs/intent"
+	"vouch/internal/device/rules/database"
+	"vouch/internal/device/rules/finished"
+	"vouch/internal/device/rules/format"
+	"vouch/internal/device/rules/held"
+	"vouch/internal/device/store/content"
 )
 
 // A cut file replaces no whole one. Package intent finds those that would.

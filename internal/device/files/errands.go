@@ -1,16 +1,16 @@
 package files
 
 import (
-	"vouch/internal/device/content"
-	"vouch/internal/device/entry"
-	"vouch/internal/device/errand"
+	"vouch/internal/device/rules/entry"
+	"vouch/internal/device/store/content"
 	"vouch/internal/device/tree"
+	"vouch/internal/device/upkeep/setaside"
 	"vouch/internal/disk"
 )
 
-func (c *Core) newErrands() *errand.List {
+func (c *Core) newErrands() *setaside.List {
 	sharers := func(body uint64) uint64 { return c.bodies.Sharers(body) }
-	return &errand.List{Core: view{c}, Index: c.index, Table: tree.Table(asideTable), Quarantine: c.quarantine, Sharers: sharers, History: c.cfg.Remote.History}
+	return &setaside.List{Core: view{c}, Index: c.index, Table: tree.Table(asideTable), Quarantine: c.quarantine, Sharers: sharers, History: c.cfg.Remote.History}
 }
 
 // quarantineSaved keeps a save that is about to leave the folder. Its bytes are not freed until they are copied.
@@ -22,7 +22,7 @@ func (c *Core) quarantineStored(f *folder, version *content.Version, saved *entr
 	if version == nil {
 		return
 	}
-	job := &errand.Errand{Aside: aside.CloneVT(), ID: c.newID(), Version: version}
+	job := &setaside.Errand{Aside: aside.CloneVT(), ID: c.newID(), Version: version}
 	job.Folder, job.Saved = f.Id, saved.CloneVT()
 	if c.rounds.Live(job.Saved.Version) == nil {
 		job.Saved.Version = 0
@@ -33,7 +33,7 @@ func (c *Core) quarantineStored(f *folder, version *content.Version, saved *entr
 	c.errands.Remember(job)
 }
 
-func (c *Core) holdSaved(job *errand.Errand) {
+func (c *Core) holdSaved(job *setaside.Errand) {
 	t := c.rounds.Get(job.Saved.Version)
 	c.rounds.Use(t)
 	job.Then = func() {
@@ -44,7 +44,7 @@ func (c *Core) holdSaved(job *errand.Errand) {
 }
 
 // resumeSaved takes up such an errand after a restart.
-func (c *Core) resumeSaved(r *recovery, job *errand.Errand) {
+func (c *Core) resumeSaved(r *recovery, job *setaside.Errand) {
 	name, saved := content.Name{Folder: job.Folder, Path: job.Path}, job.Saved
 	if c.reclaimVersion(r, name, saved.Version, saved.Content); c.claimVersion(r, saved.Version, saved.Content) {
 		job.Version = c.rounds.Get(saved.Version).Version.Retain()

@@ -4,8 +4,8 @@ import (
 	"fmt"
 	"syscall"
 
-	"vouch/internal/device/content"
-	"vouch/internal/device/supply"
+	"vouch/internal/device/store/content"
+	"vouch/internal/device/upkeep/supply"
 )
 
 var (

@@ -7,9 +7,9 @@ import (
 	"maps"
 	"strings"
 
-	"vouch/internal/device/entry"
-	"vouch/internal/device/order"
-	"vouch/internal/device/seen"
+	"vouch/internal/device/rules/entry"
+	"vouch/internal/device/rules/order"
+	"vouch/internal/device/rules/seen"
 )
 
 // PretendViews has a process read as many files as it is remembered for.

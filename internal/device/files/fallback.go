@@ -5,8 +5,8 @@ import (
 	"slices"
 	"time"
 
-	"vouch/internal/device/entry"
-	"vouch/internal/device/order"
+	"vouch/internal/device/rules/entry"
+	"vouch/internal/device/rules/order"
 	"vouch/internal/wire"
 )
 

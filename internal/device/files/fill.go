@@ -4,9 +4,9 @@ import (
 	"bytes"
 	"time"
 
-	"vouch/internal/device/content"
-	"vouch/internal/device/entry"
-	"vouch/internal/device/order"
+	"vouch/internal/device/rules/entry"
+	"vouch/internal/device/rules/order"
+	"vouch/internal/device/store/content"
 	"vouch/internal/wire"
 )
 

@@ -1,9 +1,9 @@
 package files
 
 import (
-	"vouch/internal/device/entry"
-	"vouch/internal/device/outbox"
-	"vouch/internal/device/verdict"
+	"vouch/internal/device/rules/entry"
+	"vouch/internal/device/rules/outbox"
+	"vouch/internal/device/store/verdict"
 	"vouch/internal/wire"
 )
 

@@ -6,13 +6,13 @@ import (
 	"path"
 	"slices"
 
-	"vouch/internal/device/detour"
-	"vouch/internal/device/entry"
-	"vouch/internal/device/locks"
-	"vouch/internal/device/mirror"
-	"vouch/internal/device/outbox"
-	"vouch/internal/device/plan"
+	"vouch/internal/device/programs/detour"
+	"vouch/internal/device/rules/entry"
+	"vouch/internal/device/rules/outbox"
+	"vouch/internal/device/rules/plan"
+	"vouch/internal/device/sync/locks"
 	"vouch/internal/device/tree"
+	"vouch/internal/device/upkeep/mirror"
 	"vouch/internal/wire"
 )
 

@@ -5,11 +5,11 @@ import (
 	"slices"
 	"time"
 
-	"vouch/internal/device/entry"
-	"vouch/internal/device/order"
-	"vouch/internal/device/outbox"
-	"vouch/internal/device/plan"
-	"vouch/internal/device/restores"
+	"vouch/internal/device/rules/entry"
+	"vouch/internal/device/rules/order"
+	"vouch/internal/device/rules/outbox"
+	"vouch/internal/device/rules/plan"
+	"vouch/internal/device/sync/losthistory"
 	"vouch/internal/wire"
 )
 
@@ -314,7 +314,7 @@ func (c *Core) retireContent(e *file) {
 	if e.Kind == wire.Kind_FILE && e.Saved != nil {
 		c.dropPages(e)
 		if e.OnlyCopy && !e.Saved.Partial {
-			c.quarantineSaved(e, &entry.Aside{Path: c.path(e), Reason: restores.RescuedReason})
+			c.quarantineSaved(e, &entry.Aside{Path: c.path(e), Reason: losthistory.RescuedReason})
 		}
 	}
 	e.OnlyCopy = false

@@ -8,7 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"vouch/internal/device/finished"
+	"vouch/internal/device/rules/finished"
 )
 
 func (m *member) exitWith(code int) {

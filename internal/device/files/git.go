@@ -6,9 +6,9 @@ import (
 
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 
-	"vouch/internal/device/entry"
-	"vouch/internal/device/intent"
-	"vouch/internal/device/seen"
+	"vouch/internal/device/programs/intent"
+	"vouch/internal/device/rules/entry"
+	"vouch/internal/device/rules/seen"
 	"vouch/internal/wire"
 )
 

@@ -16,7 +16,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"vouch/internal/device/files"
-	"vouch/internal/device/finished"
+	"vouch/internal/device/rules/finished"
 )
 
 // hammer makes calls of every kind with no regard for what they return, except

@@ -6,10 +6,10 @@ import (
 	"slices"
 	"time"
 
-	"vouch/internal/device/content"
-	"vouch/internal/device/incident"
-	"vouch/internal/device/report"
-	"vouch/internal/device/verdict"
+	"vouch/internal/device/rules/report"
+	"vouch/internal/device/store/content"
+	"vouch/internal/device/store/verdict"
+	"vouch/internal/device/sync/incident"
 	"vouch/internal/wire"
 )
 

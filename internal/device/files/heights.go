@@ -3,7 +3,7 @@ package files
 import (
 	"syscall"
 
-	"vouch/internal/device/heights"
+	"vouch/internal/device/files/names"
 	"vouch/internal/device/tree"
 	"vouch/internal/wire"
 )
@@ -18,14 +18,14 @@ func (v forHeights) SetHeight(k tree.Key, levels int) {
 	v.c.saveQuietly(v.file(k))
 }
 
-func (c *Core) raiseHeights(e *file) { heights.Raise(forHeights{view{c}}, e.view()) }
+func (c *Core) raiseHeights(e *file) { names.RaiseHeight(forHeights{view{c}}, e.view()) }
 
 // movable checks that e and all beneath it would fit under a new parent.
 func (c *Core) movable(e, parent *file) error {
 	switch depth := c.depth(parent); {
 	case e.isDir() && c.within(parent, e):
 		return syscall.EINVAL
-	case depth >= c.depth(e) && !heights.Fits(forHeights{view{c}}, e.view(), wire.MaxDepth-depth):
+	case depth >= c.depth(e) && !names.FitsDepth(forHeights{view{c}}, e.view(), wire.MaxDepth-depth):
 		return syscall.ENAMETOOLONG
 	}
 	return c.checkUnlocked(e)

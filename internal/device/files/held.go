@@ -3,9 +3,9 @@ package files
 import (
 	"slices"
 
-	"vouch/internal/device/database"
-	"vouch/internal/device/held"
-	"vouch/internal/device/report"
+	"vouch/internal/device/rules/database"
+	"vouch/internal/device/rules/held"
+	"vouch/internal/device/rules/report"
 )
 
 // syncHeld makes a held draft survive a power cut, since it may wait for days.

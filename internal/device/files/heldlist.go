@@ -7,7 +7,7 @@ import (
 	"slices"
 	"strings"
 
-	"vouch/internal/device/report"
+	"vouch/internal/device/rules/report"
 	"vouch/internal/wire"
 )
 

@@ -1,9 +1,9 @@
 package files
 
 import (
-	"vouch/internal/device/entry"
-	"vouch/internal/device/errand"
-	"vouch/internal/device/held"
+	"vouch/internal/device/rules/entry"
+	"vouch/internal/device/rules/held"
+	"vouch/internal/device/upkeep/setaside"
 )
 
 // keepSaves copies a held draft to quarantine if an edit would destroy a save in it. The caller
@@ -55,7 +55,7 @@ func (c *Core) noteDisowned(e *file) {
 
 func (c *Core) asideOf(e *file) *entry.Aside {
 	if w := c.byEntry[e.key].work; w.Held == held.Derived.Reason && !w.Synced && w.LastUse != nil { // A restart forgets who synced it.
-		return &entry.Aside{Path: c.path(e), Reason: errand.CopyReason}
+		return &entry.Aside{Path: c.path(e), Reason: setaside.CopyReason}
 	}
 	return &entry.Aside{Path: c.path(e), Reason: "replaced: it was held, and was replaced or deleted with later saves that had not been sent"}
 }

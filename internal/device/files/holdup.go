@@ -1,7 +1,7 @@
 package files
 
 import (
-	"vouch/internal/device/report"
+	"vouch/internal/device/rules/report"
 	"vouch/internal/device/tree"
 )
 

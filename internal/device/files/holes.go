@@ -1,6 +1,6 @@
 package files
 
-import "vouch/internal/device/content"
+import "vouch/internal/device/store/content"
 
 // Seek returns where the next hole, or the next data, starts. A file that is open
 // for writing is all data, since the kernel may have pages that we have not seen.

@@ -6,8 +6,8 @@ import (
 	"maps"
 	"slices"
 
-	"vouch/internal/device/content"
-	"vouch/internal/device/entry"
+	"vouch/internal/device/rules/entry"
+	"vouch/internal/device/store/content"
 	"vouch/internal/device/tree"
 	"vouch/internal/wire"
 )

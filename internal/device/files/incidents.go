@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"strings"
 
-	"vouch/internal/device/verdict"
+	"vouch/internal/device/store/verdict"
 	"vouch/internal/wire"
 )
 

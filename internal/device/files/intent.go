@@ -7,11 +7,11 @@ import (
 	"slices"
 	"time"
 
-	"vouch/internal/device/content"
-	"vouch/internal/device/entry"
-	"vouch/internal/device/intent"
-	"vouch/internal/device/seen"
-	"vouch/internal/device/seenfile"
+	"vouch/internal/device/programs/intent"
+	"vouch/internal/device/programs/seenfile"
+	"vouch/internal/device/rules/entry"
+	"vouch/internal/device/rules/seen"
+	"vouch/internal/device/store/content"
 	"vouch/internal/device/tree"
 	"vouch/internal/wire"
 )

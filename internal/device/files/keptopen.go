@@ -6,10 +6,10 @@ import (
 	"slices"
 	"time"
 
-	"vouch/internal/device/database"
-	"vouch/internal/device/journals"
-	"vouch/internal/device/plan"
-	"vouch/internal/device/report"
+	"vouch/internal/device/programs/dbfiles"
+	"vouch/internal/device/rules/database"
+	"vouch/internal/device/rules/plan"
+	"vouch/internal/device/rules/report"
 	"vouch/internal/wire"
 )
 
@@ -199,7 +199,7 @@ func (c *Core) releaseKept(n *node) {
 	for _, freed := range f.detours.End(n.id, n.isOpenTo) {
 		c.unpin(c.byNumber[freed])
 	}
-	if e := c.entryOf(n); e != nil && journals.MayBeOne(e.Entry) {
+	if e := c.entryOf(n); e != nil && dbfiles.MayBeOne(e.Entry) {
 		c.revisit(c.ownerAt(f, e.Place))
 	}
 	if k == nil {

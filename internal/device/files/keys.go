@@ -4,7 +4,7 @@ import (
 	"iter"
 	"slices"
 
-	"vouch/internal/device/entry"
+	"vouch/internal/device/rules/entry"
 	"vouch/internal/device/tree"
 )
 

@@ -7,7 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"vouch/internal/device/outbox"
+	"vouch/internal/device/rules/outbox"
 	"vouch/internal/wire"
 )
 

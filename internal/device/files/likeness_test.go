@@ -7,7 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"vouch/internal/device/held"
+	"vouch/internal/device/rules/held"
 )
 
 func TestHeldTextThatComesBackChangedIsMarked(t *testing.T) {

@@ -6,7 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"vouch/internal/device/files"
-	"vouch/internal/device/plan"
+	"vouch/internal/device/rules/plan"
 )
 
 // tiedNames returns two names that have the same place in a listing.

@@ -10,7 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"vouch/internal/device/files"
-	"vouch/internal/device/locks"
+	"vouch/internal/device/sync/locks"
 	"vouch/internal/wire"
 )
 

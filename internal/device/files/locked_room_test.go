@@ -8,7 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"vouch/internal/device/locks"
+	"vouch/internal/device/sync/locks"
 	"vouch/internal/wire"
 )
 

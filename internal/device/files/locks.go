@@ -5,9 +5,9 @@ import (
 	"os"
 	"strings"
 
-	"vouch/internal/device/locks"
-	"vouch/internal/device/report"
-	"vouch/internal/device/rulebook"
+	"vouch/internal/device/rules/report"
+	"vouch/internal/device/sync/ignorefiles"
+	"vouch/internal/device/sync/locks"
 	"vouch/internal/device/tree"
 	"vouch/internal/wire"
 )
@@ -35,7 +35,7 @@ func (v forLocks) ShowLock(k tree.Key) {
 }
 
 func (v forLocks) ReadSettings(f *tree.Folder, place *wire.Place) ([]byte, *wire.Content, error) {
-	return rulebook.ReadPatterns(v, f, place)
+	return ignorefiles.ReadPatterns(v, f, place)
 }
 
 // ReviseLocks implements locks.Files. A folder that this device has left has none.

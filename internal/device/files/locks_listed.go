@@ -5,7 +5,7 @@ import (
 	"slices"
 	"syscall"
 
-	"vouch/internal/device/locks"
+	"vouch/internal/device/sync/locks"
 	"vouch/internal/wire"
 )
 

@@ -4,8 +4,8 @@ import (
 	"cmp"
 	"context"
 
-	"vouch/internal/device/database"
-	"vouch/internal/device/locks"
+	"vouch/internal/device/rules/database"
+	"vouch/internal/device/sync/locks"
 	"vouch/internal/device/tree"
 	"vouch/internal/wire"
 )

@@ -3,9 +3,9 @@ package files
 import (
 	"time"
 
-	"vouch/internal/device/database"
-	"vouch/internal/device/entry"
-	"vouch/internal/device/finished"
+	"vouch/internal/device/rules/database"
+	"vouch/internal/device/rules/entry"
+	"vouch/internal/device/rules/finished"
 	"vouch/internal/wire"
 )
 

@@ -5,7 +5,7 @@ import (
 	pathpkg "path"
 	"syscall"
 
-	"vouch/internal/device/detour"
+	"vouch/internal/device/programs/detour"
 	"vouch/internal/device/tree"
 	"vouch/internal/wire"
 )

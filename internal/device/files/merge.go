@@ -5,7 +5,7 @@ import (
 	"maps"
 	"slices"
 
-	"vouch/internal/device/entry"
+	"vouch/internal/device/rules/entry"
 )
 
 // merge folds an entry into the file that the servers took it for.

@@ -1,12 +1,12 @@
 package files
 
 import (
-	"vouch/internal/device/content"
-	"vouch/internal/device/entry"
-	"vouch/internal/device/errand"
-	"vouch/internal/device/mirror"
+	"vouch/internal/device/rules/entry"
+	"vouch/internal/device/store/content"
+	"vouch/internal/device/store/verdict"
 	"vouch/internal/device/tree"
-	"vouch/internal/device/verdict"
+	"vouch/internal/device/upkeep/mirror"
+	"vouch/internal/device/upkeep/setaside"
 	"vouch/internal/disk"
 )
 
@@ -46,6 +46,6 @@ func (c *Core) keepIfTampered(e *file) {
 	}
 	if version := c.openWhole(e); version != nil {
 		reason := string(verdict.OfFound(verdict.Found{})) + ": it had been changed on the disk behind the mount when a newer revision replaced it"
-		c.errands.Add(&errand.Errand{Aside: &entry.Aside{Path: c.path(e), Reason: reason}, Version: version, IfDamaged: true})
+		c.errands.Add(&setaside.Errand{Aside: &entry.Aside{Path: c.path(e), Reason: reason}, Version: version, IfDamaged: true})
 	}
 }

@@ -3,10 +3,10 @@ package files
 import (
 	"context"
 
-	"vouch/internal/device/finished"
-	"vouch/internal/device/habits"
-	"vouch/internal/device/held"
-	"vouch/internal/device/settle"
+	"vouch/internal/device/rules/finished"
+	"vouch/internal/device/rules/habits"
+	"vouch/internal/device/rules/held"
+	"vouch/internal/device/rules/settle"
 	"vouch/internal/doubt"
 	"vouch/internal/wire"
 )

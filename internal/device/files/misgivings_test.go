@@ -9,7 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"vouch/internal/device/finished"
+	"vouch/internal/device/rules/finished"
 	"vouch/internal/testbed/known"
 )
 

@@ -5,9 +5,9 @@ import (
 	"maps"
 	"slices"
 
-	"vouch/internal/device/entry"
-	"vouch/internal/device/postponed"
-	"vouch/internal/device/race"
+	"vouch/internal/device/programs/postponed"
+	"vouch/internal/device/rules/entry"
+	"vouch/internal/device/rules/race"
 	"vouch/internal/wire"
 )
 

@@ -3,10 +3,10 @@ package files
 import (
 	"os"
 
-	"vouch/internal/device/entry"
-	"vouch/internal/device/moving"
-	"vouch/internal/device/outbox"
-	"vouch/internal/device/seen"
+	"vouch/internal/device/rules/entry"
+	"vouch/internal/device/rules/outbox"
+	"vouch/internal/device/rules/seen"
+	"vouch/internal/device/sync/moving"
 	"vouch/internal/device/tree"
 	"vouch/internal/wire"
 )

@@ -6,7 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"vouch/internal/device/finished"
+	"vouch/internal/device/rules/finished"
 )
 
 func TestANewLinkIsNotSentWithBytesThatItNeverHeld(t *testing.T) {

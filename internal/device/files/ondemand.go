@@ -3,9 +3,9 @@ package files
 import (
 	"context"
 
-	"vouch/internal/device/entry"
-	"vouch/internal/device/report"
-	"vouch/internal/device/space"
+	"vouch/internal/device/rules/entry"
+	"vouch/internal/device/rules/report"
+	"vouch/internal/device/upkeep/space"
 )
 
 // Pin downloads a file or a tree and keeps it. If that cannot be done now, it stays pinned and arrives later.

@@ -11,7 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"vouch/internal/device/files"
-	"vouch/internal/device/finished"
+	"vouch/internal/device/rules/finished"
 	"vouch/internal/testbed/known"
 	"vouch/internal/wire"
 )

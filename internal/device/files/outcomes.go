@@ -4,13 +4,13 @@ import (
 	"bytes"
 	"slices"
 
-	"vouch/internal/device/content"
-	"vouch/internal/device/entry"
-	"vouch/internal/device/errand"
-	"vouch/internal/device/order"
-	"vouch/internal/device/outbox"
-	"vouch/internal/device/plan"
-	"vouch/internal/device/verdict"
+	"vouch/internal/device/rules/entry"
+	"vouch/internal/device/rules/order"
+	"vouch/internal/device/rules/outbox"
+	"vouch/internal/device/rules/plan"
+	"vouch/internal/device/store/content"
+	"vouch/internal/device/store/verdict"
+	"vouch/internal/device/upkeep/setaside"
 	"vouch/internal/wire"
 )
 
@@ -127,7 +127,7 @@ func (c *Core) giveUp(o *op, reason string) {
 	o.State = outbox.Failing
 	path := c.pathAt(o.folder, o.Op.Place)
 	judged := verdict.OfFound(verdict.Found{Unsaved: true})
-	job := &errand.Errand{Aside: &entry.Aside{Path: path, Reason: string(judged) + ": " + reason}, Version: c.bytesOf(o)}
+	job := &setaside.Errand{Aside: &entry.Aside{Path: path, Reason: string(judged) + ": " + reason}, Version: c.bytesOf(o)}
 	if o.saved.IsZero() && content.Unhashed(o.Op.Content) { // A stale index may lack the hashes under which it was sent.
 		job.UnlessSent = &wire.HistoryRequest{Folder: o.folder.Id, Revision: o.Op.Id}
 	}

@@ -4,8 +4,8 @@ import (
 	"encoding/binary"
 	"iter"
 
-	"vouch/internal/device/report"
-	"vouch/internal/device/rulebook"
+	"vouch/internal/device/rules/report"
+	"vouch/internal/device/sync/ignorefiles"
 	"vouch/internal/rpc"
 )
 
@@ -128,7 +128,7 @@ func (c *Core) isGone(k key) bool {
 func (c *Core) reportOwed(s *report.Status, f *folder) {
 	count := 0
 	for e := range c.owed(f) {
-		if count++; count > rulebook.MaxListed {
+		if count++; count > ignorefiles.MaxListed {
 			break
 		}
 		if !c.isGone(e.key) {

@@ -3,8 +3,8 @@ package files
 import (
 	"context"
 
-	"vouch/internal/device/content"
-	"vouch/internal/device/intent"
+	"vouch/internal/device/programs/intent"
+	"vouch/internal/device/store/content"
 )
 
 // A patch means something only on the bytes that its program knows. So a stale program's draft begins as a copy of those, from

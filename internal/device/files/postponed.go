@@ -1,10 +1,10 @@
 package files
 
 import (
-	"vouch/internal/device/content"
-	"vouch/internal/device/entry"
-	"vouch/internal/device/outbox"
-	"vouch/internal/device/postponed"
+	"vouch/internal/device/programs/postponed"
+	"vouch/internal/device/rules/entry"
+	"vouch/internal/device/rules/outbox"
+	"vouch/internal/device/store/content"
 	"vouch/internal/device/tree"
 	"vouch/internal/wire"
 )

@@ -4,8 +4,8 @@ import (
 	"cmp"
 	"slices"
 
-	"vouch/internal/device/entry"
-	"vouch/internal/device/sharing"
+	"vouch/internal/device/rules/entry"
+	"vouch/internal/device/rules/sharing"
 	"vouch/internal/device/tree"
 	"vouch/internal/wire"
 )

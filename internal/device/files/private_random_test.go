@@ -15,7 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"vouch/internal/device/files"
-	"vouch/internal/device/finished"
+	"vouch/internal/device/rules/finished"
 	"vouch/internal/sim/faultdisk"
 )
 

@@ -7,7 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"vouch/internal/device/finished"
+	"vouch/internal/device/rules/finished"
 )
 
 // shell is a new process that runs a script.

@@ -6,12 +6,11 @@ import (
 	"maps"
 	"slices"
 
-	"vouch/internal/device/consumed"
-	"vouch/internal/device/entry"
-	"vouch/internal/device/intent"
-	"vouch/internal/device/plan"
-	"vouch/internal/device/sharing"
-	"vouch/internal/device/timings"
+	"vouch/internal/device/programs/intent"
+	"vouch/internal/device/rules/entry"
+	"vouch/internal/device/rules/plan"
+	"vouch/internal/device/rules/sharing"
+	"vouch/internal/device/rules/timings"
 	"vouch/internal/wire"
 )
 
@@ -171,7 +170,7 @@ func (c *Core) enqueue(e *file, verb wire.Op_Verb) {
 			c.notify(c.path(e), undoneDeletion)
 		} else if e.StillNeeded {
 			request.Parent = noRevision
-			c.notify(c.pathAt(e.folder, request.Place), consumed.Undone)
+			c.notify(c.pathAt(e.folder, request.Place), intent.DeletionUndone)
 		} else if c.wasCutInMidSave(e) {
 			request.Parent = noRevision // As if the cut had taken the whole save, and not only its new file.
 		}

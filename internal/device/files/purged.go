@@ -3,8 +3,8 @@ package files
 import (
 	"slices"
 
-	"vouch/internal/device/outbox"
-	"vouch/internal/device/purged"
+	"vouch/internal/device/rules/outbox"
+	"vouch/internal/device/sync/purged"
 	"vouch/internal/device/tree"
 	"vouch/internal/wire"
 )

@@ -10,7 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"vouch/internal/device/quarantine"
+	"vouch/internal/device/store/quarantine"
 	"vouch/internal/wire"
 )
 

@@ -4,13 +4,13 @@ import (
 	"context"
 	"errors"
 
-	"vouch/internal/device/content"
-	"vouch/internal/device/entry"
-	"vouch/internal/device/rebuild"
-	"vouch/internal/device/restores"
-	"vouch/internal/device/supply"
+	"vouch/internal/device/rules/entry"
+	"vouch/internal/device/store/content"
+	"vouch/internal/device/store/verdict"
+	"vouch/internal/device/sync/losthistory"
 	"vouch/internal/device/tree"
-	"vouch/internal/device/verdict"
+	"vouch/internal/device/upkeep/rebuild"
+	"vouch/internal/device/upkeep/supply"
 	"vouch/internal/wire"
 )
 
@@ -87,7 +87,7 @@ func (v forRebuild) CatchUp(shared *tree.Folder) error {
 	if err != nil {
 		return err
 	}
-	if len(reply.Heads) != 1 || restores.Contradicts(reply.Heads[0], known) {
+	if len(reply.Heads) != 1 || losthistory.Contradicts(reply.Heads[0], known) {
 		return errNotCaughtUp
 	}
 	caughtUp := false

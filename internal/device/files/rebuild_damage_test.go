@@ -7,7 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"vouch/internal/device/supply"
+	"vouch/internal/device/upkeep/supply"
 )
 
 func TestDamageThatIsMetDuringARebuildIsRepairedAfterIt(t *testing.T) {

@@ -5,10 +5,10 @@ import (
 	"slices"
 	"syscall"
 
-	"vouch/internal/device/content"
-	"vouch/internal/device/database"
-	"vouch/internal/device/entry"
-	"vouch/internal/device/held"
+	"vouch/internal/device/rules/database"
+	"vouch/internal/device/rules/entry"
+	"vouch/internal/device/rules/held"
+	"vouch/internal/device/store/content"
 )
 
 // This file says what the databases beside a draft mean for it.

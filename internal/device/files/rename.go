@@ -4,10 +4,10 @@ import (
 	"cmp"
 	"syscall"
 
-	"vouch/internal/device/entry"
-	"vouch/internal/device/finished"
-	"vouch/internal/device/order"
-	"vouch/internal/device/settle"
+	"vouch/internal/device/rules/entry"
+	"vouch/internal/device/rules/finished"
+	"vouch/internal/device/rules/order"
+	"vouch/internal/device/rules/settle"
 	"vouch/internal/wire"
 )
 

@@ -3,7 +3,7 @@ package files
 import (
 	"time"
 
-	"vouch/internal/device/order"
+	"vouch/internal/device/rules/order"
 )
 
 // AllowReopening follows an open that has had ESTALE twice for one node. It came by a link in /proc, as

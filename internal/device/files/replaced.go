@@ -3,9 +3,9 @@ package files
 import (
 	"fmt"
 
-	"vouch/internal/device/entry"
-	"vouch/internal/device/order"
-	"vouch/internal/device/plan"
+	"vouch/internal/device/rules/entry"
+	"vouch/internal/device/rules/order"
+	"vouch/internal/device/rules/plan"
 	"vouch/internal/wire"
 )
 

@@ -5,9 +5,9 @@ import (
 	"context"
 	"slices"
 
-	"vouch/internal/device/entry"
-	"vouch/internal/device/outbox"
-	"vouch/internal/device/resend"
+	"vouch/internal/device/rules/entry"
+	"vouch/internal/device/rules/outbox"
+	"vouch/internal/device/rules/resend"
 	"vouch/internal/wire"
 )
 

@@ -3,8 +3,8 @@ package files
 import (
 	"slices"
 
-	"vouch/internal/device/database"
-	"vouch/internal/device/entry"
+	"vouch/internal/device/rules/database"
+	"vouch/internal/device/rules/entry"
 	"vouch/internal/device/tree"
 )
 

@@ -6,10 +6,10 @@ import (
 	"math"
 	"slices"
 
-	"vouch/internal/device/entry"
-	"vouch/internal/device/outbox"
-	"vouch/internal/device/resend"
-	"vouch/internal/device/restores"
+	"vouch/internal/device/rules/entry"
+	"vouch/internal/device/rules/outbox"
+	"vouch/internal/device/rules/resend"
+	"vouch/internal/device/sync/losthistory"
 	"vouch/internal/wire"
 )
 
@@ -38,7 +38,7 @@ func (c *Core) retryRefusal(e *file) {
 }
 
 // queueFirst puts lost work ahead of what was done on top of it.
-func (c *Core) queueFirst(f *folder, across *restores.Crossing, plan resend.Plan) {
+func (c *Core) queueFirst(f *folder, across *losthistory.Crossing, plan resend.Plan) {
 	for id, parent := range plan.Parents {
 		e := c.get(key{f, id})
 		c.rebase(e, e.Remote.Id, parent.Id)
@@ -66,7 +66,7 @@ func (c *Core) queueFirst(f *folder, across *restores.Crossing, plan resend.Plan
 }
 
 // requeue moves an op to the end of the queue.
-func (c *Core) requeue(o *op, across *restores.Crossing) {
+func (c *Core) requeue(o *op, across *losthistory.Crossing) {
 	f := o.folder
 	c.index.Delete(queueTable.in(f, o.Position))
 	o.Position = c.nextTurn()
@@ -87,7 +87,7 @@ func (c *Core) rebase(e *file, lost, parent []byte) {
 	c.bypass(e, &wire.Op{Id: lost, Parent: parent})
 }
 
-func (c *Core) queueStep(f *folder, across *restores.Crossing, step resend.Step) {
+func (c *Core) queueStep(f *folder, across *losthistory.Crossing, step resend.Step) {
 	queued, e := &entry.Queued{Op: step.Op, Entry: step.Op.File, From: step.From, Resent: new(entry.Resent)}, c.get(key{f, step.Op.File})
 	if step.IsLast {
 		queued.Resent = &entry.Resent{IsLast: true, Revision: step.Lost, Work: c.workOn(key{f, queued.Entry}).Encode()}

@@ -9,8 +9,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"vouch/internal/device/content"
 	"vouch/internal/device/files"
+	"vouch/internal/device/store/content"
 	"vouch/internal/sim/faultdisk"
 )
 

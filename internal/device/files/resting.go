@@ -6,8 +6,8 @@ import (
 	"syscall"
 	"time"
 
-	"vouch/internal/device/entry"
-	"vouch/internal/device/outbox"
+	"vouch/internal/device/rules/entry"
+	"vouch/internal/device/rules/outbox"
 )
 
 // A queue that does not move still takes memory, and its saves can still rot.

@@ -5,10 +5,10 @@ import (
 	"slices"
 	"strings"
 
-	"vouch/internal/device/content"
-	"vouch/internal/device/entry"
-	"vouch/internal/device/resend"
-	"vouch/internal/device/restores"
+	"vouch/internal/device/rules/entry"
+	"vouch/internal/device/rules/resend"
+	"vouch/internal/device/store/content"
+	"vouch/internal/device/sync/losthistory"
 	"vouch/internal/device/tree"
 	"vouch/internal/wire"
 )
@@ -16,10 +16,10 @@ import (
 // forRestores is the core as a restores.Core.
 type forRestores struct{ view }
 
-func (c *Core) newRestores() *restores.Keeper {
-	return restores.New(restores.Config{
+func (c *Core) newRestores() *losthistory.Keeper {
+	return losthistory.New(losthistory.Config{
 		Core: forRestores{view{c}}, Remote: c.cfg.Remote, Index: c.index, Store: c.store,
-		Tables: restores.Tables{Work: tree.Table(workTable), Abandoned: tree.Table(abandonedTable), Gap: tree.Table(gapTable), Restore: tree.Table(restoreTable)},
+		Tables: losthistory.Tables{Work: tree.Table(workTable), Abandoned: tree.Table(abandonedTable), Gap: tree.Table(gapTable), Restore: tree.Table(restoreTable)},
 		Device: c.cfg.Device, EnrolledNs: c.cfg.EnrolledNs, Clock: c.cfg.Clock, Progress: c.rebuilder.NoteProgress,
 	})
 }
@@ -69,7 +69,7 @@ func (v forRestores) Follow(o tree.Op, head *wire.Revision) {
 	v.c.changeOp(ownOp(o), func() { o.Op.Parent, v.file(o.Key()).Remote = head.Id, head })
 }
 
-func (v forRestores) SendFirst(across *restores.Crossing, plan resend.Plan, worked []*resend.File) {
+func (v forRestores) SendFirst(across *losthistory.Crossing, plan resend.Plan, worked []*resend.File) {
 	v.c.noteFollowers(ownFolder(across.Folder), worked, plan)
 	v.c.queueFirst(ownFolder(across.Folder), across, plan)
 }

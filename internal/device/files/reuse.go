@@ -1,8 +1,8 @@
 package files
 
 import (
-	"vouch/internal/device/content"
-	"vouch/internal/device/entry"
+	"vouch/internal/device/rules/entry"
+	"vouch/internal/device/store/content"
 	"vouch/internal/device/tree"
 	"vouch/internal/wire"
 )

@@ -3,8 +3,8 @@ package files
 import (
 	"slices"
 
-	"vouch/internal/device/entry"
-	"vouch/internal/device/held"
+	"vouch/internal/device/rules/entry"
+	"vouch/internal/device/rules/held"
 	"vouch/internal/device/vfs"
 )
 

@@ -17,9 +17,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"vouch/internal/blockcodec"
-	"vouch/internal/device/fetch"
 	"vouch/internal/device/files"
-	"vouch/internal/device/syncer"
+	"vouch/internal/device/rules/fetch"
+	"vouch/internal/device/sync/syncer"
 	"vouch/internal/disk"
 	"vouch/internal/gateway/series/seriestest"
 	"vouch/internal/meta/folder"

@@ -12,9 +12,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"vouch/internal/device/content"
 	"vouch/internal/device/files"
-	"vouch/internal/device/quarantine"
+	"vouch/internal/device/store/content"
+	"vouch/internal/device/store/quarantine"
 	"vouch/internal/disk"
 	"vouch/internal/sim/faultdisk"
 	"vouch/internal/wire"

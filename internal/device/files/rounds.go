@@ -3,11 +3,11 @@ package files
 import (
 	"io/fs"
 
-	"vouch/internal/device/anchor"
-	"vouch/internal/device/entry"
-	"vouch/internal/device/outbox"
-	"vouch/internal/device/rounds"
+	"vouch/internal/device/rules/entry"
+	"vouch/internal/device/rules/outbox"
+	"vouch/internal/device/store/anchor"
 	"vouch/internal/device/tree"
+	"vouch/internal/device/upkeep/rounds"
 )
 
 // forRounds is the core as a rounds.Core.

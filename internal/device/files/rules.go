@@ -3,10 +3,10 @@ package files
 import (
 	"slices"
 
-	"vouch/internal/device/content"
-	"vouch/internal/device/entry"
-	"vouch/internal/device/report"
-	"vouch/internal/device/rulebook"
+	"vouch/internal/device/rules/entry"
+	"vouch/internal/device/rules/report"
+	"vouch/internal/device/store/content"
+	"vouch/internal/device/sync/ignorefiles"
 	"vouch/internal/device/tree"
 	"vouch/internal/wire"
 )
@@ -16,8 +16,8 @@ const lateTable table = 'E' // folder, whether it was accepted, file: it had lef
 // forRules is the core as a rulebook.Core.
 type forRules struct{ view }
 
-func (c *Core) newRules() *rulebook.Book {
-	return rulebook.New(forRules{view{c}}, c.index, rulebook.Tables{
+func (c *Core) newRules() *ignorefiles.Book {
+	return ignorefiles.New(forRules{view{c}}, c.index, ignorefiles.Tables{
 		Rules: tree.Table(rulesTable), Nested: tree.Table(nestedTable), Former: tree.Table(formerTable), Unshared: tree.Table(unsharedTable), Late: tree.Table(lateTable),
 	}, c.cfg.Stopwatch)
 }
@@ -28,7 +28,7 @@ func (c *Core) Ignored(path string) ([]report.Ignored, error) { return c.rules.I
 func (c *Core) resumeRules(f *folder) {
 	f.wasAway = true
 	for _, id := range c.lastParts(oddNameTable.in(f)) { // Earlier releases listed a subdirectory's rules there, and never read them.
-		if place := c.peek(key{f, id}).GetPlace(); rulebook.IsFileAt(place) {
+		if place := c.peek(key{f, id}).GetPlace(); ignorefiles.IsFileAt(place) {
 			c.rules.Add(f.shared().Key(place.Directory))
 		}
 	}
@@ -39,7 +39,7 @@ func (v forRules) AwaitsRevision(shared *tree.Folder, place *wire.Place) bool {
 	c, f := v.c, ownFolder(shared)
 	k := key{f, c.claims[spotOf(f, place)]}
 	if k.id == 0 {
-		k.id = rulebook.SavedAt(v, shared, place).ID
+		k.id = ignorefiles.SavedAt(v, shared, place).ID
 	}
 	_, coming := c.incoming[k]
 	return c.namesUnknown(f) || coming && len(c.queued[k]) == 0 && !c.excused(k)
@@ -96,4 +96,4 @@ func (v forRules) ComesOfPrivate(e tree.File, hasNamesake bool) bool {
 	return v.c.intent.ComesOfPrivate(e, hasNamesake)
 }
 
-func isRulesFile(place *wire.Place) bool { return rulebook.IsFileAt(place) }
+func isRulesFile(place *wire.Place) bool { return ignorefiles.IsFileAt(place) }

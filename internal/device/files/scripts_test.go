@@ -13,8 +13,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"vouch/internal/device/files"
-	"vouch/internal/device/finished"
-	"vouch/internal/device/report"
+	"vouch/internal/device/rules/finished"
+	"vouch/internal/device/rules/report"
 )
 
 // TestTheRulesOfPrograms plays testdata/programs, which follows docs/programs.md. Each line there is one story:

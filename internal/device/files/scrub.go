@@ -5,12 +5,12 @@ import (
 	"errors"
 	"fmt"
 
-	"vouch/internal/device/content"
-	"vouch/internal/device/report"
-	"vouch/internal/device/restores"
-	"vouch/internal/device/scrub"
+	"vouch/internal/device/rules/report"
+	"vouch/internal/device/store/content"
+	"vouch/internal/device/store/verdict"
+	"vouch/internal/device/sync/losthistory"
 	"vouch/internal/device/tree"
-	"vouch/internal/device/verdict"
+	"vouch/internal/device/upkeep/scrub"
 )
 
 // forScrub is the core as a scrub.Core.
@@ -109,6 +109,6 @@ func (v forScrub) CheckHeld(ctx context.Context, shared tree.Key, pace content.P
 }
 
 func (v forScrub) BeginPass() {
-	v.c.moves().ForgetEnded(v.c.cfg.Clock().Add(-restores.WorkMemory))
+	v.c.moves().ForgetEnded(v.c.cfg.Clock().Add(-losthistory.WorkMemory))
 	v.c.restores.ForgetOld()
 }

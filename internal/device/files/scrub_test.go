@@ -11,7 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"vouch/internal/device/files"
-	"vouch/internal/device/report"
+	"vouch/internal/device/rules/report"
 	"vouch/internal/disk"
 	"vouch/internal/sim/faultdisk"
 	"vouch/internal/wire"

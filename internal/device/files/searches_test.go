@@ -9,7 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"vouch/internal/device/search"
+	"vouch/internal/device/rules/fetch"
 	"vouch/internal/sim/faultdisk"
 	"vouch/internal/wire"
 )
@@ -110,7 +110,7 @@ func TestNoSearchStandsForABlockThatAMemberMayHave(t *testing.T) {
 		a := s.join("a")
 		a.write("doc", "shared")
 		a.wait()
-		rationer := search.New(a)
+		rationer := fetch.NewRationer(a)
 		find := func(text string) error {
 			hash := wire.Sum([]byte(text))
 			rationer.NoteMissing(hash)

@@ -3,9 +3,9 @@ package files
 import (
 	"slices"
 
-	"vouch/internal/device/entry"
-	"vouch/internal/device/space"
+	"vouch/internal/device/rules/entry"
 	"vouch/internal/device/tree"
+	"vouch/internal/device/upkeep/space"
 	"vouch/internal/wire"
 )
 

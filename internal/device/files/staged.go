@@ -3,7 +3,7 @@ package files
 import (
 	"fmt"
 
-	"vouch/internal/device/entry"
+	"vouch/internal/device/rules/entry"
 	"vouch/internal/wire"
 )
 

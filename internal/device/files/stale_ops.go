@@ -5,8 +5,8 @@ import (
 	"cmp"
 	"slices"
 
-	"vouch/internal/device/order"
-	"vouch/internal/device/outbox"
+	"vouch/internal/device/rules/order"
+	"vouch/internal/device/rules/outbox"
 )
 
 // An entry with a queued op does not follow the remote tree. But what a stale index still

@@ -8,13 +8,13 @@ import (
 	"strings"
 	"syscall"
 
-	"vouch/internal/device/entry"
-	"vouch/internal/device/mirror"
-	"vouch/internal/device/plan"
-	"vouch/internal/device/report"
-	"vouch/internal/device/rulebook"
-	"vouch/internal/device/status"
+	"vouch/internal/device/files/status"
+	"vouch/internal/device/rules/entry"
+	"vouch/internal/device/rules/plan"
+	"vouch/internal/device/rules/report"
+	"vouch/internal/device/sync/ignorefiles"
 	"vouch/internal/device/tree"
+	"vouch/internal/device/upkeep/mirror"
 	"vouch/internal/wire"
 )
 
@@ -125,7 +125,7 @@ func (c *Core) reportFolder(s *report.Status, f *folder) {
 	}
 	c.reportHoldup(s, f)
 	c.reportOwed(s, f)
-	c.moves().Report(s, f.shared(), rulebook.MaxListed)
+	c.moves().Report(s, f.shared(), ignorefiles.MaxListed)
 	odd := c.lastParts(oddNameTable.in(f))
 	for _, id := range odd[:min(len(odd), maxProblems)] {
 		if e := c.get(key{f, id}); e.exists() && !e.Ignored {

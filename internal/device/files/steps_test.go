@@ -6,7 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"vouch/internal/device/timings"
+	"vouch/internal/device/rules/timings"
 )
 
 func TestAChangeWaitsOnlyWhileItsJobMayGoOn(t *testing.T) {

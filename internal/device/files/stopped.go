@@ -7,14 +7,14 @@ import (
 	"time"
 
 	"vouch/internal/clock"
-	"vouch/internal/device/content"
-	"vouch/internal/device/deferral"
-	"vouch/internal/device/entry"
-	"vouch/internal/device/errand"
-	"vouch/internal/device/outbox"
-	"vouch/internal/device/report"
-	"vouch/internal/device/stopped"
+	"vouch/internal/device/rules/deferral"
+	"vouch/internal/device/rules/entry"
+	"vouch/internal/device/rules/outbox"
+	"vouch/internal/device/rules/report"
+	"vouch/internal/device/store/content"
+	"vouch/internal/device/sync/deferred"
 	"vouch/internal/device/tree"
+	"vouch/internal/device/upkeep/setaside"
 	"vouch/internal/wire"
 )
 
@@ -22,12 +22,12 @@ import (
 type forStopped struct{ view }
 
 // Discarded is what became of a discard of braked work.
-type Discarded = stopped.Discarded
+type Discarded = deferred.Discarded
 
-func (c *Core) newStopped() (*stopped.Work, stopped.Commands) {
-	return stopped.New(stopped.Config{
+func (c *Core) newStopped() (*deferred.Work, deferred.Commands) {
+	return deferred.New(deferred.Config{
 		Core: forStopped{view{c}}, Index: c.index, Quarantine: c.quarantine, Rules: c.rules, Clock: c.cfg.Clock, Logger: c.cfg.Logger,
-		Tables: stopped.Tables{Deferral: tree.Table(deferralTable), Withdrawn: tree.Table(withdrawnTable), Unbraked: tree.Table(unbrakedTable)},
+		Tables: deferred.Tables{Deferral: tree.Table(deferralTable), Withdrawn: tree.Table(withdrawnTable), Unbraked: tree.Table(unbrakedTable)},
 	})
 }
 
@@ -80,7 +80,7 @@ func (v forStopped) TakeBack(shared *tree.Folder, ops []tree.Op) (offered [][]by
 
 func (v view) GiveUp(o tree.Op, aside *entry.Aside) {
 	o.State = outbox.Failing
-	v.c.errands.Add(&errand.Errand{Aside: aside, Version: v.c.bytesOf(ownOp(o)), Then: func() { v.c.unwind(ownOp(o)) }})
+	v.c.errands.Add(&setaside.Errand{Aside: aside, Version: v.c.bytesOf(ownOp(o)), Then: func() { v.c.unwind(ownOp(o)) }})
 }
 
 func (c *Core) retryDeferred() {

@@ -1,7 +1,7 @@
 package files
 
 import (
-	"vouch/internal/device/entry"
+	"vouch/internal/device/rules/entry"
 	"vouch/internal/wire"
 )
 

@@ -11,7 +11,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"vouch/internal/device/timings"
+	"vouch/internal/device/rules/timings"
 	"vouch/internal/meta/folder"
 	"vouch/internal/wire"
 )

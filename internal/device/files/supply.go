@@ -3,9 +3,9 @@ package files
 import (
 	"time"
 
-	"vouch/internal/device/content"
-	"vouch/internal/device/supply"
+	"vouch/internal/device/store/content"
 	"vouch/internal/device/tree"
+	"vouch/internal/device/upkeep/supply"
 	"vouch/internal/wire"
 )
 

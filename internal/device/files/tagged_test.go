@@ -8,7 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"vouch/internal/device/files"
-	"vouch/internal/device/report"
+	"vouch/internal/device/rules/report"
 )
 
 func TestAHeldFileIsSettledOnlyAsItWasShown(t *testing.T) {

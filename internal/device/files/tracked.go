@@ -6,10 +6,10 @@ import (
 	"maps"
 	"slices"
 
-	"vouch/internal/device/bodies"
-	"vouch/internal/device/content"
-	"vouch/internal/device/entry"
+	"vouch/internal/device/rules/entry"
+	"vouch/internal/device/store/content"
 	"vouch/internal/device/tree"
+	"vouch/internal/device/upkeep/bodies"
 )
 
 // renameBytes keeps the name that quarantine would show in step with a rename.

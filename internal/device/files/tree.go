@@ -4,8 +4,8 @@ import (
 	"strings"
 	"syscall"
 
-	"vouch/internal/device/names"
-	"vouch/internal/device/plan"
+	"vouch/internal/device/files/names"
+	"vouch/internal/device/rules/plan"
 	"vouch/internal/device/tree"
 	"vouch/internal/wire"
 )

@@ -4,8 +4,8 @@ import (
 	"cmp"
 	"slices"
 
-	"vouch/internal/device/order"
-	"vouch/internal/device/settle"
+	"vouch/internal/device/rules/order"
+	"vouch/internal/device/rules/settle"
 )
 
 // These keep a change's place in its folder's queue while it waits to become an op. Package order has the rule.

@@ -7,7 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"vouch/internal/device/finished"
+	"vouch/internal/device/rules/finished"
 )
 
 // lingering is a program that stays, so that an unsynced save which patches or shortens a file waits for its fate.

@@ -13,7 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"vouch/internal/device/files"
-	"vouch/internal/device/finished"
+	"vouch/internal/device/rules/finished"
 )
 
 // workshop is programs whose saves of several files overlap, a call at a time. Those of one device take turns on a file.

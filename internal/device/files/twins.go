@@ -3,9 +3,9 @@ package files
 import (
 	"slices"
 
-	"vouch/internal/device/entry"
-	"vouch/internal/device/order"
-	"vouch/internal/device/outbox"
+	"vouch/internal/device/rules/entry"
+	"vouch/internal/device/rules/order"
+	"vouch/internal/device/rules/outbox"
 	"vouch/internal/wire"
 )
 

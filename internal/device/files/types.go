@@ -1,9 +1,9 @@
 package files
 
 import (
-	"vouch/internal/device/entry"
-	"vouch/internal/device/finished"
-	"vouch/internal/device/setup"
+	"vouch/internal/device/files/setup"
+	"vouch/internal/device/rules/entry"
+	"vouch/internal/device/rules/finished"
 	"vouch/internal/device/vfs"
 )
 

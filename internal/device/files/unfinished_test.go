@@ -12,7 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"vouch/internal/device/files"
-	"vouch/internal/device/finished"
+	"vouch/internal/device/rules/finished"
 	"vouch/internal/sim/faultdisk"
 	"vouch/internal/testbed/known"
 )

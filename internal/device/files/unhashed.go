@@ -3,12 +3,12 @@ package files
 import (
 	"slices"
 
-	"vouch/internal/device/outbox"
-	"vouch/internal/device/report"
-	"vouch/internal/device/rounds"
+	"vouch/internal/device/rules/outbox"
+	"vouch/internal/device/rules/report"
 	"vouch/internal/device/tree"
+	"vouch/internal/device/upkeep/rounds"
 
-	"vouch/internal/device/content"
+	"vouch/internal/device/store/content"
 )
 
 // The ops of a save that has stand-ins for hashes wait, until package rounds has found those.

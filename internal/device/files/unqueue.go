@@ -3,8 +3,8 @@ package files
 import (
 	"slices"
 
-	"vouch/internal/device/entry"
-	"vouch/internal/device/settle"
+	"vouch/internal/device/rules/entry"
+	"vouch/internal/device/rules/settle"
 	"vouch/internal/device/tree"
 	"vouch/internal/wire"
 )

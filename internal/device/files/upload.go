@@ -5,9 +5,9 @@ import (
 	"slices"
 	"time"
 
-	"vouch/internal/device/content"
-	"vouch/internal/device/outbox"
-	"vouch/internal/device/sending"
+	"vouch/internal/device/rules/outbox"
+	"vouch/internal/device/store/content"
+	"vouch/internal/device/sync/sending"
 	"vouch/internal/wire"
 )
 

@@ -5,7 +5,7 @@ import (
 	"iter"
 	"slices"
 
-	"vouch/internal/device/entry"
+	"vouch/internal/device/rules/entry"
 	"vouch/internal/device/tree"
 	"vouch/internal/wire"
 )

@@ -12,7 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"vouch/internal/device/files"
-	"vouch/internal/device/seenfile"
+	"vouch/internal/device/programs/seenfile"
 	"vouch/internal/sim/faultdisk"
 )
 

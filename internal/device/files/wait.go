@@ -8,8 +8,8 @@ import (
 	"time"
 
 	"vouch/internal/clock"
-	"vouch/internal/device/restores"
-	"vouch/internal/device/rounds"
+	"vouch/internal/device/sync/losthistory"
+	"vouch/internal/device/upkeep/rounds"
 	"vouch/internal/rpc"
 	"vouch/internal/wire"
 )
@@ -156,7 +156,7 @@ func (c *Core) heads(ctx context.Context, in scope) (map[*folder]uint64, error) 
 		}
 		if reply, err := c.cfg.Remote.Heads(ctx, request); err == nil && len(reply.Heads) == len(asked) {
 			for i, f := range asked {
-				if !restores.Contradicts(reply.Heads[i], known[i]) { // If it has, a snapshot is coming.
+				if !losthistory.Contradicts(reply.Heads[i], known[i]) { // If it has, a snapshot is coming.
 					heads[f] = reply.Heads[i].GetSeq()
 				}
 			}

@@ -4,17 +4,17 @@ import (
 	"slices"
 	"time"
 
-	"vouch/internal/device/entry"
+	"vouch/internal/device/rules/entry"
 	"vouch/internal/device/tree"
-	"vouch/internal/device/waiting"
+	"vouch/internal/device/upkeep/unsentlog"
 	"vouch/internal/wire"
 )
 
 // forWaiting is the core as a waiting.Core.
 type forWaiting struct{ view }
 
-func (c *Core) newWaiting() *waiting.Keeper {
-	return &waiting.Keeper{Core: forWaiting{view{c}}, Disk: c.cfg.Disk, Index: c.index, Noted: tree.Table(notedTable), Clock: c.cfg.Clock, Logger: c.cfg.Logger}
+func (c *Core) newWaiting() *unsentlog.Keeper {
+	return &unsentlog.Keeper{Core: forWaiting{view{c}}, Disk: c.cfg.Disk, Index: c.index, Noted: tree.Table(notedTable), Clock: c.cfg.Clock, Logger: c.cfg.Logger}
 }
 
 func (v forWaiting) CountOps(f *tree.Folder, upTo uint64) int { return ownFolder(f).opsUpTo(upTo) }

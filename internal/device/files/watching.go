@@ -4,8 +4,8 @@ import (
 	"maps"
 	"slices"
 
+	"vouch/internal/device/files/watch"
 	"vouch/internal/device/tree"
-	"vouch/internal/device/watch"
 )
 
 // Watch adds every later change to a queue, until stop.

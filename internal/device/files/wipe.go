@@ -7,7 +7,7 @@ import (
 	"slices"
 
 	"vouch/internal/device/tree"
-	"vouch/internal/device/wipe"
+	"vouch/internal/device/upkeep/wipe"
 	"vouch/internal/wire"
 )
 

@@ -7,7 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"vouch/internal/device/wipe"
+	"vouch/internal/device/upkeep/wipe"
 	"vouch/internal/wire"
 )
 

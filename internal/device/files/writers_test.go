@@ -9,8 +9,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"vouch/internal/device/files"
-	"vouch/internal/device/finished"
-	"vouch/internal/device/timings"
+	"vouch/internal/device/rules/finished"
+	"vouch/internal/device/rules/timings"
 	"vouch/internal/sim/faultdisk"
 )
 

@@ -4,7 +4,7 @@ import (
 	"context"
 	"os"
 
-	"vouch/internal/device/content"
+	"vouch/internal/device/store/content"
 	"vouch/internal/wire"
 )
 

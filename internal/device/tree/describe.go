@@ -6,8 +6,8 @@ import (
 
 	"github.com/zeebo/xxh3"
 
-	"vouch/internal/device/content"
-	"vouch/internal/device/entry"
+	"vouch/internal/device/rules/entry"
+	"vouch/internal/device/store/content"
 	"vouch/internal/device/vfs"
 	"vouch/internal/wire"
 )

@@ -5,9 +5,9 @@ import (
 	"context"
 	"iter"
 
-	"vouch/internal/device/content"
-	"vouch/internal/device/entry"
-	"vouch/internal/device/outbox"
+	"vouch/internal/device/rules/entry"
+	"vouch/internal/device/rules/outbox"
+	"vouch/internal/device/store/content"
 	"vouch/internal/wire"
 )
 

@@ -5,7 +5,7 @@ import (
 	"maps"
 	"slices"
 
-	"vouch/internal/device/index"
+	"vouch/internal/device/store/index"
 )
 
 // LastParts lists the last part of every key with a prefix.

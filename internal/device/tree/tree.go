@@ -9,7 +9,7 @@ import (
 	"context"
 	"iter"
 
-	"vouch/internal/device/entry"
+	"vouch/internal/device/rules/entry"
 	"vouch/internal/wire"
 )
 

@@ -1,8 +1,8 @@
 package vfs
 
 import (
-	"vouch/internal/device/finished"
-	"vouch/internal/device/seen"
+	"vouch/internal/device/rules/finished"
+	"vouch/internal/device/rules/seen"
 )
 
 // Process identifies a process, whichever of its threads calls. Zero is nobody,

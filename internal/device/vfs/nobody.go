@@ -1,6 +1,6 @@
 package vfs
 
-import "vouch/internal/device/finished"
+import "vouch/internal/device/rules/finished"
 
 // Nobody stands in for the kernel and the programs, where nothing is mounted.
 var Nobody nobody

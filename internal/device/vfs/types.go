@@ -4,7 +4,7 @@ import (
 	"io/fs"
 	"time"
 
-	"vouch/internal/device/finished"
+	"vouch/internal/device/rules/finished"
 )
 
 // Node is an inode. Every call that returns an Attr for a name counts one

@@ -6,8 +6,8 @@ import (
 	"log/slog"
 
 	"vouch/internal/clock"
-	"vouch/internal/device/entry"
-	"vouch/internal/device/record"
+	"vouch/internal/device/rules/entry"
+	"vouch/internal/device/store/record"
 	"vouch/internal/disk"
 	"vouch/internal/sim/faultdisk"
 	"vouch/internal/sim/faultmemory"

@@ -16,7 +16,7 @@ import (
 	"time"
 
 	"vouch/internal/clock"
-	"vouch/internal/device/content"
+	"vouch/internal/device/store/content"
 	"vouch/internal/disk"
 	"vouch/internal/sim/faultdisk"
 	"vouch/internal/sim/faultmemory"

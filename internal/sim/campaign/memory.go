@@ -5,8 +5,8 @@ import (
 	"os"
 	"slices"
 
-	"vouch/internal/device/entry"
-	"vouch/internal/device/record"
+	"vouch/internal/device/rules/entry"
+	"vouch/internal/device/store/record"
 	"vouch/internal/sim/faultmemory"
 	"vouch/internal/wire"
 )

@@ -3,7 +3,7 @@ package campaign
 import (
 	"context"
 
-	"vouch/internal/device/syncer"
+	"vouch/internal/device/sync/syncer"
 	"vouch/internal/wire"
 )
 

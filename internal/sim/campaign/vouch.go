@@ -15,8 +15,8 @@ import (
 
 	"vouch/internal/clock"
 	"vouch/internal/device/files"
-	"vouch/internal/device/finished"
-	"vouch/internal/device/syncer"
+	"vouch/internal/device/rules/finished"
+	"vouch/internal/device/sync/syncer"
 	"vouch/internal/meta/folder"
 	"vouch/internal/rpc"
 	"vouch/internal/wire"

@@ -4,8 +4,8 @@ import (
 	"fmt"
 	"slices"
 
-	"vouch/internal/device/entry"
-	"vouch/internal/device/race"
+	"vouch/internal/device/rules/entry"
+	"vouch/internal/device/rules/race"
 	"vouch/internal/wire"
 )
 

@@ -6,7 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"vouch/internal/device/syncer"
+	"vouch/internal/device/sync/syncer"
 	"vouch/internal/link"
 	"vouch/internal/sim/check"
 	"vouch/internal/sim/workload"

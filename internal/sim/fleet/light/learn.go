@@ -3,8 +3,8 @@ package light
 import (
 	"slices"
 
-	"vouch/internal/device/entry"
-	"vouch/internal/device/fetch"
+	"vouch/internal/device/rules/entry"
+	"vouch/internal/device/rules/fetch"
 	"vouch/internal/sim/check"
 	"vouch/internal/wire"
 )

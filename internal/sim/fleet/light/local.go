@@ -3,9 +3,9 @@ package light
 import (
 	"sync/atomic"
 
-	"vouch/internal/device/entry"
-	"vouch/internal/device/outbox"
-	"vouch/internal/device/race"
+	"vouch/internal/device/rules/entry"
+	"vouch/internal/device/rules/outbox"
+	"vouch/internal/device/rules/race"
 	"vouch/internal/wire"
 )
 

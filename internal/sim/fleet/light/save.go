@@ -5,7 +5,7 @@ import (
 	"encoding/binary"
 	"slices"
 
-	"vouch/internal/device/entry"
+	"vouch/internal/device/rules/entry"
 	"vouch/internal/sim/check"
 	"vouch/internal/sim/workload"
 	"vouch/internal/wire"

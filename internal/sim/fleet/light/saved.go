@@ -5,8 +5,8 @@ import (
 	"context"
 
 	"vouch/internal/blockcodec"
-	"vouch/internal/device/content"
-	"vouch/internal/device/record"
+	"vouch/internal/device/store/content"
+	"vouch/internal/device/store/record"
 	"vouch/internal/sim/workload"
 	"vouch/internal/wire"
 )

@@ -5,9 +5,9 @@ import (
 	"slices"
 	"time"
 
-	"vouch/internal/device/outbox"
-	"vouch/internal/device/seen"
-	"vouch/internal/device/settle"
+	"vouch/internal/device/rules/outbox"
+	"vouch/internal/device/rules/seen"
+	"vouch/internal/device/rules/settle"
 	"vouch/internal/sim/check"
 	"vouch/internal/wire"
 )

@@ -1,0 +1,59 @@
+// Package names reads the table of a device's names: as paths, in listings, and for those that other systems would confuse.
+//
+// It is a part of the core, as package tree describes. Its methods need the core locked, unless they say otherwise.
+package names
+
+import (
+	"encoding/binary"
+
+	"vouch/internal/device/rules/ignore"
+	"vouch/internal/device/rules/plan"
+	"vouch/internal/device/store/index"
+	"vouch/internal/device/tree"
+	"vouch/internal/wire"
+)
+
+// Table has a row for each name.
+type Table struct {
+	Core  tree.Tree
+	Index *index.Index
+	Rows  tree.Table
+}
+
+// Key returns the row of an entry at a place.
+func (t Table) Key(e tree.Key, place *wire.Place) []byte {
+	return t.Rows.In(e.Folder, place.Directory, plan.CookieOf(string(place.Name)), e.ID)
+}
+
+func cookieIn(key []byte) uint64 { return binary.BigEndian.Uint64(key[len(key)-16:]) }
+
+// Oddity says what a person should know about an entry's name, or returns "".
+func (t Table) Oddity(e tree.File) string {
+	name := string(e.Place.Name)
+	if name == ignore.LocksFileName && e.Place.Directory != wire.RootDirectory {
+		return "it has no effect here. Put its rules in the " + name + " at the top of the folder"
+	}
+	why := plan.Unportable(name)
+	if other := t.Neighbour(e.Folder, e.Place); other.Exists() {
+		why = "Windows and macOS would take the name for its neighbour " + string(other.Place.Name)
+	}
+	if why == "" {
+		return ""
+	}
+	return why + ". It syncs, but rename it if it must work there"
+}
+
+// Neighbour returns an entry whose name differs from a place's only in case or composition, if any.
+func (t Table) Neighbour(f *tree.Folder, place *wire.Place) tree.File {
+	name := string(place.Name)
+	first := plan.CookieOf(name) >> plan.ExactBits << plan.ExactBits
+	for k := range t.Index.From(t.Rows.In(f, place.Directory), t.Rows.In(f, place.Directory, first)) {
+		if cookieIn(k)>>plan.ExactBits != first>>plan.ExactBits {
+			break
+		}
+		if other := t.Core.Get(f.Key(tree.LastPart(k))); other.Exists() && string(other.Place.Name) != name && plan.Fold(string(other.Place.Name)) == plan.Fold(name) {
+			return other
+		}
+	}
+	return tree.File{}
+}

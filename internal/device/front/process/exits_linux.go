@@ -1,0 +1,180 @@
+package process
+
+import (
+	"encoding/binary"
+	"errors"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"vouch/internal/device/rules/finished"
+	"vouch/internal/device/vfs"
+)
+
+// Before Linux 6.15 a pidfd forgets how its process ended. From 6.6 the kernel's process
+// connector tells of each thread's exit, where the system lets a user listen, so the table listens to that instead.
+// On any kernel that is also the only news of a program that was never seen.
+// An exit that finds the socket full is lost, and the status stays unknown.
+
+const (
+	procConnector = 1 // CN_IDX_PROC and CN_VAL_PROC.
+	listen        = 1
+	forkEvent     = 1
+	exitEvent     = 0x80000000
+	onlyFailures  = 0x20000000 // PROC_EVENT_NONZERO_EXIT.
+	// firstNamespace is the inode of the pid namespace whose ids the connector uses.
+	firstNamespace = 0xeffffffc
+	// Events gather in the socket for as long as the busiest machine needs to fill it. Whoever needs news reads it at once.
+	socketRoom, eventRoom = 32 << 20, 1 << 10
+	eventGap              = 50 * time.Microsecond
+	// announcing is how long after its parent's wait an exit may still be announced.
+	announcing = 50 * time.Millisecond
+)
+
+type connectorHeader struct {
+	Netlink                     unix.NlMsghdr
+	Index, Value, Sequence, Ack uint32
+	Length, Flags               uint16
+}
+
+type event struct {
+	Header           connectorHeader
+	Event, Processor uint32
+	Time             uint64
+}
+
+// These are offsets in an event, and in that of a fork.
+const kindAt, forkerAt, newThreadAt, newProcessAt = 36, 56, 60, 64
+
+type exitMessage struct {
+	event
+	Thread, Process, Status uint32
+	_, _, Parent            uint32
+}
+
+type birth struct{ id, parent uint32 }
+
+const maxBirths = 1 << 14
+
+// exits is the connector's socket, if births is not nil.
+type exits struct {
+	socket int
+	bell   bell
+	works  bool // Something has come. The kernel ignores some listeners without a word.
+
+	births   *[maxBirths]birth // An exit names no parent if that was quick to collect it.
+	failures []failure         // The latest, oldest first.
+	deafAt   uint64            // When one was last lost or forgotten, in ticks.
+}
+
+func (t *Table) listenForExits() {
+	var namespace unix.Stat_t
+	if unix.Stat("/proc/self/ns/pid", &namespace) != nil || namespace.Ino != firstNamespace {
+		return
+	}
+	socket, err := unix.Socket(unix.AF_NETLINK, unix.SOCK_DGRAM|unix.SOCK_NONBLOCK|unix.SOCK_CLOEXEC, unix.NETLINK_CONNECTOR)
+	if err != nil {
+		return
+	}
+	if unix.Bind(socket, &unix.SockaddrNetlink{Groups: procConnector}) != nil || subscribe(socket, exitEvent) != nil {
+		_ = unix.Close(socket)
+		return
+	}
+	if unix.SetsockoptInt(socket, unix.SOL_SOCKET, unix.SO_RCVBUFFORCE, socketRoom) != nil {
+		_ = unix.SetsockoptInt(socket, unix.SOL_SOCKET, unix.SO_RCVBUF, socketRoom) // The kernel grants what it may.
+	}
+	room, _ := unix.GetsockoptInt(socket, unix.SOL_SOCKET, unix.SO_RCVBUF)
+	_ = unix.SetsockoptSockFprog(socket, unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, &unix.SockFprog{Len: uint16(len(noNewThreads)), Filter: &noNewThreads[0]})
+	t.exits = exits{socket: socket, births: new([maxBirths]birth)}
+	go t.gatherExits(time.Duration(room/eventRoom) * eventGap)
+}
+
+// noNewThreads is a socket filter, which reads numbers with their high byte first.
+var noNewThreads = []unix.SockFilter{
+	{Code: unix.BPF_LD | unix.BPF_ABS, K: kindAt},
+	{Code: unix.BPF_JMP | unix.BPF_JEQ, K: binary.BigEndian.Uint32(binary.NativeEndian.AppendUint32(nil, forkEvent)), Jf: 4},
+	{Code: unix.BPF_LD | unix.BPF_ABS, K: newThreadAt},
+	{Code: unix.BPF_MISC | unix.BPF_TAX},
+	{Code: unix.BPF_LD | unix.BPF_ABS, K: newProcessAt},
+	{Code: unix.BPF_JMP | unix.BPF_JEQ | unix.BPF_X, Jf: 1},
+	{Code: unix.BPF_RET, K: eventRoom},
+	{Code: unix.BPF_RET},
+}
+
+func (t *Table) gatherExits(pause time.Duration) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for t.exits.births != nil {
+		news := newBell(t.exits.socket)
+		t.exits.bell = news
+		t.mu.Unlock()
+		news.await(time.Time{})
+		time.Sleep(pause)
+		t.mu.Lock()
+		t.hearExits()
+	}
+}
+
+func subscribe(socket int, events uint32) error {
+	request := struct {
+		Header            connectorHeader
+		Operation, Events uint32
+	}{connectorHeader{Index: procConnector, Value: procConnector, Length: 8}, listen, events | forkEvent}
+	request.Header.Netlink = unix.NlMsghdr{Len: uint32(binary.Size(request)), Type: unix.NLMSG_DONE}
+	message, _ := binary.Append(nil, binary.NativeEndian, request) // It only fails for a type of no fixed size.
+	return unix.Sendto(socket, message, 0, &unix.SockaddrNetlink{})
+}
+
+func (t *Table) stopListening() {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.exits.births != nil {
+		_, _ = t.exits.bell.Close(), unix.Close(t.exits.socket)
+	}
+	t.exits = exits{}
+}
+
+// hearExits also runs before a watch is made, so that none is given the exit of an earlier process with its id.
+func (t *Table) hearExits() {
+	var buffer [128]byte
+	for t.exits.births != nil {
+		size, err := unix.Read(t.exits.socket, buffer[:])
+		if errors.Is(err, unix.ENOBUFS) {
+			t.exits.deafAt = StartedIn(0)
+			continue
+		} else if err != nil {
+			return
+		}
+		if word := func(at int) uint32 { return binary.NativeEndian.Uint32(buffer[at:]) }; word(kindAt) == forkEvent {
+			if id := word(newProcessAt); id == word(newThreadAt) {
+				t.exits.births[id%maxBirths] = birth{id, word(forkerAt)}
+			}
+			continue
+		}
+		var m exitMessage
+		if _, err := binary.Decode(buffer[:size], binary.NativeEndian, &m); err != nil || m.Event != exitEvent {
+			continue
+		}
+		if !t.exits.works && !t.forgets {
+			_ = subscribe(t.exits.socket, onlyFailures) // Otherwise it hears more than it needs.
+		}
+		if t.exits.works = true; m.Status != 0 && m.Thread == m.Process {
+			t.noteFailure(m)
+		}
+		// A thread that leaves by itself has the status zero, whatever becomes of its process.
+		if w := t.known[vfs.Process(m.Process)]; w != nil && (m.Status != 0 || m.Thread == m.Process && w.announced == nil) {
+			w.announced = new(ended(unix.WaitStatus(m.Status)))
+		}
+	}
+}
+
+// announcedStatus describes a process that has been waited for.
+func (w *watch) announcedStatus() finished.Status {
+	if w.table.hearExits(); w.announced != nil {
+		return *w.announced
+	}
+	if w.missed.IsZero() {
+		w.missed = time.Now()
+	}
+	return finished.Status{State: finished.Unknown, Missed: true, Provisional: (w.table.exits.works || w.hasVigil) && time.Since(w.missed) < announcing}
+}

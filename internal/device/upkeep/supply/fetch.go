@@ -1,0 +1,110 @@
+package supply
+
+import (
+	"context"
+	"sync/atomic"
+
+	"vouch/internal/device/rules/entry"
+	"vouch/internal/device/rules/fetch"
+	"vouch/internal/device/store/content"
+	"vouch/internal/wire"
+)
+
+// WithoutFetch makes any need for the network an error.
+func WithoutFetch(ctx context.Context) context.Context {
+	return context.WithValue(ctx, content.NoFetchKey{}, true)
+}
+
+func mayFetch(ctx context.Context) bool { return ctx.Value(content.NoFetchKey{}) == nil }
+
+// Sources is what a download knows about where its blocks can be had.
+type Sources struct {
+	Want, Have *wire.Content
+	Fetched    atomic.Int64       // Bytes so far, for progress.
+	Base       *content.Version   // The entry's own bytes. May be nil.
+	Donors     []*content.Version // Other files here that hold some of its blocks.
+	Inline     []*wire.Block      // If these are set, no others are needed.
+
+	stage   *content.Stage // Blocks fetched ahead of the revision. May be nil.
+	shifted fetch.Shifted
+}
+
+type sourcesKey struct{}
+
+// Within has the fetches under a context use these. Any other fetch is taken for a program's read.
+func (from *Sources) Within(ctx context.Context) context.Context {
+	return context.WithValue(ctx, sourcesKey{}, from)
+}
+
+// TakeInline reports whether an update has brought all that some content lacks of the wanted one.
+func (from *Sources) TakeInline(inline fetch.Inline, have *wire.Content) (all bool) {
+	from.Inline, all = inline.Between(have, from.Want)
+	return all
+}
+
+// Close closes the base and the donors.
+func (from *Sources) Close() {
+	for _, version := range append(from.Donors, from.Base) {
+		if version != nil {
+			version.Close()
+		}
+	}
+}
+
+// Fetch gets a block for the content store, with the core unlocked.
+func (s *Supply) Fetch(ctx context.Context, name content.Name, hash wire.Hash, size int) ([]byte, error) {
+	if s.isRebuilding(name.Folder) {
+		if data, err := s.fetchInRebuild(ctx, name, hash, size); data != nil || err != nil {
+			return data, err
+		}
+	}
+	request := &wire.GetBlockRequest{Folder: name.Folder, Hash: hash[:], Size: uint32(size)}
+	from, downloading := ctx.Value(sourcesKey{}).(*Sources)
+	if downloading {
+		if data, ok := from.stage.Block(hash, size); ok {
+			return data, nil
+		}
+		for _, donor := range from.Donors {
+			if data, ok := s.readBlock(donor, hash); ok {
+				return data, nil
+			}
+		}
+	}
+	if !mayFetch(ctx) {
+		return nil, content.ErrNoFetch
+	}
+	readBase := func(base wire.Hash) []byte {
+		data, _ := s.readBlock(from.Base, base)
+		return data
+	}
+	if downloading {
+		defer from.Fetched.Add(int64(size))
+		if servers, givesParts := s.remote.(fetch.Parts); givesParts {
+			if data := from.shifted.Block(ctx, servers, name.Folder, from.Have, from.Want, hash, readBase); data != nil {
+				return data, nil
+			}
+		}
+		request.Base = fetch.LikelyBase(from.Have, from.Want, hash)
+	} else {
+		s.Space.NoteStreamed(size)
+		ctx = fetch.Awaited(ctx)
+	}
+	return fetch.Block(ctx, s.Search.Block, request, readBase)
+}
+
+// FetchPart is Fetch for a part of a block. It leaves a file that is being downloaded to that, and a rebuild to look on the disk first.
+func (s *Supply) FetchPart(ctx context.Context, request *wire.PartRequest) (part *wire.Part) {
+	if servers, givesParts := s.remote.(fetch.Parts); givesParts && !s.isRebuilding(request.Folder) && fetch.PatienceOf(ctx) != fetch.Arriving && s.core.Connected() {
+		part, _ = servers.Part(fetch.Impatient.With(ctx), request) // Asking for the whole block waits, or says what is wrong.
+	}
+	return part
+}
+
+func (s *Supply) readBlock(version *content.Version, hash wire.Hash) ([]byte, bool) {
+	i := entry.IndexOfBlock(version.Manifest().Content, hash)
+	if i < 0 {
+		return nil, false
+	}
+	data, err := version.Block(s.core.LocalContext(), i)
+	return data, err == nil
+}
