@@ -20,3 +20,13 @@ if it had outlived the upgrade, and requires three conflict copies and one plain
 
 **Tried.** Killing the rebuild later, as it lists the folder. By then it has caught up, so the stale queue is
 answered and no unsent work is left to lose. The offline start holds more.
+
+## What waits outside the queue
+
+`290fff5c` began to store three things with no new version: postponed saves, evidence, and longer records of moves. The three usual stories have none of them,
+so `waiting/v7` tells a fourth. That release's own tree wrote all four, and its own reader of the index counted two postponed saves, two rows of evidence and one waiting move.
+
+A postponed save lasts 200 ms after the last write, so the writer kills the client at once. A slow machine would write a specimen whose saves are ordinary ops, and the test
+would pass on it too. Count the rows again when adding one.
+
+`v7`'s studio has one decision more than `v6`'s, since a folder's deletion is now logged.

@@ -32,6 +32,15 @@ type specimen struct {
 	moved sync.Map // From the addresses that it remembers to where its servers listen now.
 }
 
+func eachSpecimen(t *testing.T, kind string, test func(*testing.T, *specimen)) {
+	archives, err := filepath.Glob(filepath.Join("testdata", kind, "*.tar.gz"))
+	require.NoError(t, err)
+	require.NotEmpty(t, archives)
+	for _, archive := range archives {
+		t.Run(filepath.Base(archive), func(t *testing.T) { test(t, unpack(t, archive)) })
+	}
+}
+
 func unpack(t *testing.T, archive string) *specimen {
 	s := &specimen{t: t, dir: t.TempDir()}
 	tar(t, "--extract", "--no-same-owner", "--file", archive, "--directory", s.dir)

@@ -25,47 +25,40 @@ import (
 )
 
 func TestEverySpecimenOpens(t *testing.T) {
-	archives, err := filepath.Glob("testdata/*.tar.gz")
-	require.NoError(t, err)
-	require.NotEmpty(t, archives)
-	for _, archive := range archives {
-		t.Run(filepath.Base(archive), func(t *testing.T) {
-			ctx, cancel := context.WithTimeout(t.Context(), testbed.Patience)
-			defer cancel()
-			s := unpack(t, archive)
+	eachSpecimen(t, ".", func(t *testing.T, s *specimen) {
+		ctx := patiently(t)
 
-			// Each side is read while the other cannot mend it.
-			dev, folder := s.startDevice()
-			dev.Pause()
-			requireFiles(t, dev, folder)
-			collector := s.startServers()
-			require.EventuallyWithT(t, func(c *assert.CollectT) {
-				health, err := collector.Fsck(ctx, false)
-				require.NoError(c, err)
-				require.Equal(c, collect.Health{Blocks: 7, Unreachable: []string{}}, health)
-			}, testbed.Patience, 100*time.Millisecond)
+		// Each side is read while the other cannot mend it.
+		dev, folder := s.startDevice()
+		dev.Pause()
+		requireFiles(t, dev, folder)
+		collector := s.startServers()
+		require.EventuallyWithT(t, func(c *assert.CollectT) {
+			health, err := collector.Fsck(ctx, false)
+			require.NoError(c, err)
+			require.Equal(c, collect.Health{Blocks: 7, Unreachable: []string{}}, health)
+		}, testbed.Patience, 100*time.Millisecond)
 
-			dev.Resume()
-			require.NoError(t, dev.Wait(ctx))
-			_, err := dev.Core().Scrub(ctx, nil)
-			require.NoError(t, err)
-			requireFiles(t, dev, folder)
-			require.NoError(t, dev.Core().Accept(demo.Folder+"/held"))
-			require.NoError(t, dev.Wait(ctx))
-			for name, want := range map[string][]string{
-				"notes":     {"created " + firstNotes, "edited " + secondNotes, "edited " + queuedNotes},
-				"art/large": {"created " + large(false), "edited " + large(true)},
-				"art/moved": {"created " + sent, "moved " + sent},
-				"to delete": {"created " + sent, "deleted "},
-				"script":    {"created " + script},
-				"new":       {"created " + queuedNew},
-				"held":      {"created " + held},
-			} {
-				requireHistory(ctx, t, dev, demo.Folder+"/"+name, want)
-			}
-			requireUsage(ctx, t, collector.Meta.(*metaclient.Client))
-		})
-	}
+		dev.Resume()
+		require.NoError(t, dev.Wait(ctx))
+		_, err := dev.Core().Scrub(ctx, nil)
+		require.NoError(t, err)
+		requireFiles(t, dev, folder)
+		require.NoError(t, dev.Core().Accept(demo.Folder+"/held"))
+		require.NoError(t, dev.Wait(ctx))
+		for name, want := range map[string][]string{
+			"notes":     {"created " + firstNotes, "edited " + secondNotes, "edited " + queuedNotes},
+			"art/large": {"created " + large(false), "edited " + large(true)},
+			"art/moved": {"created " + sent, "moved " + sent},
+			"to delete": {"created " + sent, "deleted "},
+			"script":    {"created " + script},
+			"new":       {"created " + queuedNew},
+			"held":      {"created " + held},
+		} {
+			requireHistory(ctx, t, dev, demo.Folder+"/"+name, want)
+		}
+		requireUsage(ctx, t, collector.Meta.(*metaclient.Client))
+	})
 }
 
 func (s *specimen) state() string { return filepath.Join(s.dir, "dev1", "state") }

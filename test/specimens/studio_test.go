@@ -22,11 +22,7 @@ import (
 
 // A studio's specimen has what takes people to make: groups, sites, marks, conflicts, locks and administrators' decisions.
 func TestWriteAStudio(t *testing.T) {
-	if *newSpecimen == "" {
-		t.Skip("only with -write NAME")
-	}
-	archive := filepath.Join("testdata", "studio", *newSpecimen+".tar.gz")
-	require.NoFileExists(t, archive, "a specimen is never replaced")
+	archive := newArchive(t, "studio")
 	bed := testbed.Start(t, 2)
 	ana, ben := bed.Device(1), bed.Device(2)
 	admin := func(lines ...string) {
@@ -59,48 +55,34 @@ func TestWriteAStudio(t *testing.T) {
 	require.Eventually(t, func() bool { _, err := os.Stat(ana.Path("../sound")); return err == nil }, testbed.Patience, 50*time.Millisecond)
 	bed.Sync()
 	require.Eventually(t, func() bool { return bed.RunAdmin("fsck").Code == 0 }, testbed.Patience, 100*time.Millisecond)
-
-	for _, name := range []string{"dev2", "meta1", "meta2", "block1", "block2"} {
-		bed.Kill(name)
-	}
-	bed.Stop()
-	setMount(t, ana.State, "/mnt/vouch")
-	setMount(t, ben.State, "/mnt/vouch")
-	pack(t, bed.Dir, archive)
+	killAndPack(t, bed, "dev2", archive)
 }
 
 func TestEveryStudioOpens(t *testing.T) {
-	archives, err := filepath.Glob("testdata/studio/*.tar.gz")
-	require.NoError(t, err)
-	require.NotEmpty(t, archives)
-	for _, archive := range archives {
-		t.Run(filepath.Base(archive), func(t *testing.T) {
-			ctx, cancel := context.WithTimeout(t.Context(), testbed.Patience)
-			defer cancel()
-			s := unpack(t, archive)
-			ana, folder := s.startDevice()
-			ana.Pause()
-			requireAnasFiles(t, ana, folder)
-			meta := s.startServers().Meta.(*metaclient.Client)
-			ana.Resume()
-			require.NoError(t, ana.Wait(ctx))
-			requireAnasFiles(t, ana, folder)
-			requireAccess(ctx, t, meta)
-			requireDecisions(ctx, t, meta)
+	eachSpecimen(t, "studio", func(t *testing.T, s *specimen) {
+		ctx := patiently(t)
+		ana, folder := s.startDevice()
+		ana.Pause()
+		requireAnasFiles(t, ana, folder)
+		meta := s.startServers().Meta.(*metaclient.Client)
+		ana.Resume()
+		require.NoError(t, ana.Wait(ctx))
+		requireAnasFiles(t, ana, folder)
+		requireAccess(ctx, t, meta)
+		requireDecisions(ctx, t, meta)
 
-			var versions []device.Version
-			require.NoError(t, ana.Log(ctx, device.LogRequest{Path: "shared/marked"}, func(page []device.Version) { versions = append(versions, page...) }, nil))
-			require.Len(t, versions, 2)
-			require.Equal(t, []string{"ana", "", "ben"}, []string{versions[0].User, versions[0].Doubt, versions[1].User})
-			require.Contains(t, versions[1].Doubt, "ana on dev1")
-			require.NoError(t, ana.Restore(ctx, "shared/marked", versions[0].Revision))
-			require.NoError(t, ana.Wait(ctx))
-			require.Zero(t, ana.Status().Doubted)
-			wasLocked, err := ana.Unlock(ctx, "shared/locked")
-			require.NoError(t, err)
-			require.True(t, wasLocked)
-		})
-	}
+		var versions []device.Version
+		require.NoError(t, ana.Log(ctx, device.LogRequest{Path: "shared/marked"}, func(page []device.Version) { versions = append(versions, page...) }, nil))
+		require.Len(t, versions, 2)
+		require.Equal(t, []string{"ana", "", "ben"}, []string{versions[0].User, versions[0].Doubt, versions[1].User})
+		require.Contains(t, versions[1].Doubt, "ana on dev1")
+		require.NoError(t, ana.Restore(ctx, "shared/marked", versions[0].Revision))
+		require.NoError(t, ana.Wait(ctx))
+		require.Zero(t, ana.Status().Doubted)
+		wasLocked, err := ana.Unlock(ctx, "shared/locked")
+		require.NoError(t, err)
+		require.True(t, wasLocked)
+	})
 }
 
 func requireAnasFiles(t *testing.T, ana *device.Device, folder string) {
@@ -174,5 +156,9 @@ func requireDecisions(ctx context.Context, t *testing.T, meta *metaclient.Client
 			purges++
 		}
 	}
-	require.Equal(t, []int{3, 1, 1}, []int{restrictions, drops, purges}, "%v", decided)
+	want := 4
+	if strings.HasSuffix(t.Name(), "/v6.tar.gz") {
+		want = 3 // That release did not log a folder's deletion.
+	}
+	require.Equal(t, []int{want, 1, 1}, []int{restrictions, drops, purges}, "%v", decided)
 }

@@ -49,25 +49,35 @@ func large(edited bool) string {
 	return string(content)
 }
 
-func TestWrite(t *testing.T) {
+func newArchive(t *testing.T, kind string) string {
 	if *newSpecimen == "" {
 		t.Skip("only with -write NAME")
 	}
-	archive := filepath.Join("testdata", *newSpecimen+".tar.gz")
+	archive := filepath.Join("testdata", kind, *newSpecimen+".tar.gz")
 	require.NoFileExists(t, archive, "a specimen is never replaced")
+	return archive
+}
+
+func TestWrite(t *testing.T) {
+	archive := newArchive(t, ".")
 	bed := testbed.Start(t, 1)
 	dev := bed.Device(1)
 	saveOnline(t, dev)
 	require.Eventually(t, func() bool { return bed.RunAdmin("fsck").Code == 0 }, testbed.Patience, 100*time.Millisecond)
 	dev.Run("pause").OK()
 	saveOffline(t, dev)
+	killAndPack(t, bed, "dev1", archive)
+}
 
-	// Most are killed, so that logs and journals have something to replay.
-	for _, name := range []string{"dev1", "meta1", "meta2", "block1", "block2"} {
+// killAndPack kills a device and most servers, so that logs and journals have something to replay.
+func killAndPack(t *testing.T, bed *testbed.Bed, device, archive string) {
+	for _, name := range []string{device, "meta1", "meta2", "block1", "block2"} {
 		bed.Kill(name)
 	}
 	bed.Stop()
-	setMount(t, dev.State, "/mnt/vouch")
+	for _, dev := range bed.Devices {
+		setMount(t, dev.State, "/mnt/vouch")
+	}
 	pack(t, bed.Dir, archive)
 }
 

@@ -1,0 +1,80 @@
+//go:build linux
+
+package specimens
+
+import (
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"vouch/internal/meta/metaclient"
+	"vouch/internal/testbed"
+	"vouch/internal/wire"
+)
+
+const discarded = "half of a report, which left the mount before it was discarded"
+
+var takes = []string{"take one", "take two", "take three"}
+
+// A waiting specimen has what a device keeps outside its queue: a move to another folder whose deletion
+// waits for its copy, evidence against bytes that are gone, and the saves of a new file that has no op yet.
+func TestWriteWhatWaits(t *testing.T) {
+	archive := newArchive(t, "waiting")
+	bed := testbed.Start(t, 1)
+	dev := bed.Device(1)
+	bed.RunAdmin("folder", "create", "archive").OK()
+	bed.RunAdmin("member", "add", "archive", "dev1").OK()
+	require.Eventually(t, func() bool { _, err := os.Stat(dev.Path("../archive")); return err == nil }, testbed.Patience, 50*time.Millisecond)
+	dev.Write("moved", sent)
+	dev.Wait()
+	require.Eventually(t, func() bool { return bed.RunAdmin("fsck").Code == 0 }, testbed.Patience, 100*time.Millisecond)
+	dev.Run("pause").OK()
+
+	require.NoError(t, exec.Command("mv", dev.Path("moved"), dev.Path("../archive")).Run())
+	require.Error(t, exec.Command("sh", "-c", `exec >"$0"; printf %s "$1"; kill -9 $$`, dev.Path("report"), discarded).Run())
+	require.Eventually(t, func() bool { return dev.Status().Held == 1 }, testbed.Patience, 50*time.Millisecond)
+	require.NoError(t, exec.Command("cp", dev.Path("report"), t.TempDir()).Run())
+	dev.Run("discard", dev.Path("report")).OK()
+	time.Sleep(5 * time.Second) // Lets the deletion settle.
+	for _, take := range takes {
+		file, err := os.OpenFile(dev.Path("mix.part"), os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o644)
+		require.NoError(t, err)
+		_, err = file.WriteString(take)
+		require.NoError(t, err)
+		require.NoError(t, file.Sync())
+		require.NoError(t, file.Close())
+	}
+	killAndPack(t, bed, "dev1", archive)
+}
+
+func TestWhatWaitedGoesOn(t *testing.T) {
+	eachSpecimen(t, "waiting", func(t *testing.T, s *specimen) {
+		ctx := patiently(t)
+		dev, folder := s.startDevice()
+		requireTree(t, folder, map[string]string{"mix.part": takes[2]})
+		meta := s.startServers().Meta.(*metaclient.Client)
+		dev.Resume()
+		requireSentOnce(t, dev, folder, map[string]string{"mix.part": takes[2]}, map[string][]string{
+			"mix.part": {"created " + takes[0], "edited " + takes[1], "edited " + takes[2]},
+			"moved":    {"created " + sent, "deleted "},
+		})
+		requireHistory(ctx, t, dev, "archive/moved", []string{"created " + sent})
+
+		shared, err := meta.Folder(ctx, "shared")
+		require.NoError(t, err)
+		history, err := meta.History(ctx, &wire.HistoryRequest{Folder: shared.Id, Path: []byte("moved")})
+		require.NoError(t, err)
+		require.True(t, history.Revisions[1].Moved, "the deletion is known to end a move")
+
+		back := exec.Command("dd", "of="+filepath.Join(folder, "back"))
+		back.Stdin = strings.NewReader(discarded)
+		require.NoError(t, back.Run())
+		require.NoError(t, dev.Wait(ctx))
+		require.Equal(t, 1, dev.Status().Held, "the discarded bytes are known again")
+	})
+}
