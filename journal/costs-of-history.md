@@ -14,3 +14,25 @@ For the rewind, reading each file's chain from its index needs no second pass, b
 
 **Left.** A file that is torn to nothing has no blocks to name, so it still reads the history, as do nameless bodies after the loss of both index and journal.
 A rewind's time still goes by all revisions since its moment. A device that returns replays each revision that it missed.
+
+## A path costs what it has
+
+`restore` of one file read every deletion in the folder, and failed past two million. `log` of a small directory read the whole log, and `cat -r` a file's whole chain.
+
+| Request | Now |
+|---|---|
+| `restore` | Walks the graves at and below the path |
+| `log` of a directory | Scans the log and walks the tree in step, four entries to one file, and takes whichever ends first |
+| `cat -r`, `restore -r` | The memos are keyed by id, so a prefix is one short scan |
+| `log` of a huge file | Pages carry sizes, and no lists of blocks |
+
+`TestAPathCostsWhatItHas` counts the keys read: they are equal with 50 and 500 unrelated files.
+
+A directory's log includes the past of files that have since left it, and nothing led from the directory to those.
+
+| Option | Verdict |
+|---|---|
+| Index every revision by directory | One more row for every commit, at peak |
+| **List only departures** | Chosen. A row for each move, which expires with the revision before it |
+| Choose between scan and walk by the directory's size | Density is uneven: a large directory at the end of a long log would still scan it all. Running both needs no estimate |
+| Fill the list for old history | A lookup for each of 2.7 billion revisions. Instead, history from before format 8 is scanned until it expires |

@@ -57,9 +57,10 @@ func (d *Device) revisionOf(ctx context.Context, path, id string) (location, *wi
 	}
 	var found []*wire.Revision
 	search := func(request *wire.HistoryRequest, named []byte) error {
+		request.IdPrefix = strings.ToLower(id)
 		return d.syncer.HistoryPages(ctx, request, func(page *wire.HistoryReply) {
 			for i, r := range page.Revisions {
-				if strings.HasPrefix(hex.EncodeToString(r.Id), strings.ToLower(id)) && (named == nil || bytes.Equal(page.Paths[i], named)) {
+				if strings.HasPrefix(hex.EncodeToString(r.Id), request.IdPrefix) && (named == nil || bytes.Equal(page.Paths[i], named)) {
 					found = append(found, r)
 				}
 			}

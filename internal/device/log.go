@@ -45,7 +45,7 @@ func (d *Device) Log(ctx context.Context, request LogRequest, use func([]Version
 	if err != nil {
 		return err
 	}
-	question := &wire.HistoryRequest{Folder: at.folder, Path: at.rest}
+	question := &wire.HistoryRequest{Folder: at.folder, Path: at.rest, OnlySizes: true}
 	info, inspectErr := d.core.Inspect(request.Path)
 	if request.Last > 0 { // The one before says what the first changed.
 		question.Last = uint32(min(request.Last, math.MaxInt32)) + 1
@@ -125,9 +125,13 @@ func (b *logBuilder) add(page *wire.HistoryReply) {
 		if i < len(page.Paths) {
 			path = page.Paths[i]
 		}
+		size := r.Content.GetSize()
+		if i < len(page.Sizes) {
+			size = page.Sizes[i]
+		}
 		b.versions = append(b.versions, Version{
 			Revision: hex.EncodeToString(r.Id), Parent: hex.EncodeToString(r.Parent), Device: r.Device, User: r.User,
-			Size: r.Content.GetSize(), Time: time.Unix(0, r.SaveTimeNs()), Committed: time.Unix(0, r.TimeNs), Path: b.at.pathOf(path),
+			Size: size, Time: time.Unix(0, r.SaveTimeNs()), Committed: time.Unix(0, r.TimeNs), Path: b.at.pathOf(path),
 			Change: changeOf(b.latest[r.File], r), Deleted: r.Deleted, Resumed: r.Resumed, Doubt: doubt.Of(r),
 			Coming: b.info.Coming != nil && r.File == b.info.File && (b.pastShown || r.Seq >= b.info.Coming.Seq),
 		})

@@ -452,9 +452,12 @@ type HistoryRequest struct {
 	WithEarlierFiles   bool                   `protobuf:"varint,7,opt,name=with_earlier_files,json=withEarlierFiles,proto3" json:"with_earlier_files,omitempty"`       // Merge the chains of the deleted files that had the path.
 	WithPurged         bool                   `protobuf:"varint,110,opt,name=with_purged,json=withPurged,proto3" json:"with_purged,omitempty"`                         // Include the deletions that stand for purged revisions, to tell what is at a position.
 	// These two only spare work, and the fifth release ignores them.
-	Last          uint32   `protobuf:"varint,190,opt,name=last,proto3" json:"last,omitempty"`    // With no after_seq: all before this many of the newest may be left out.
-	Sought        [][]byte `protobuf:"bytes,191,rep,name=sought,proto3" json:"sought,omitempty"` // Some contents' hashes. The page may be empty if the folder retains none of those whole.
-	Claim         *Claim   `protobuf:"bytes,200,opt,name=claim,proto3" json:"claim,omitempty"`   // The sixth release ignores it.
+	Last   uint32   `protobuf:"varint,190,opt,name=last,proto3" json:"last,omitempty"`    // With no after_seq: all before this many of the newest may be left out.
+	Sought [][]byte `protobuf:"bytes,191,rep,name=sought,proto3" json:"sought,omitempty"` // Some contents' hashes. The page may be empty if the folder retains none of those whole.
+	Claim  *Claim   `protobuf:"bytes,200,opt,name=claim,proto3" json:"claim,omitempty"`   // The sixth release ignores it.
+	// The seventh release ignores these two.
+	IdPrefix      string `protobuf:"bytes,60,opt,name=id_prefix,json=idPrefix,proto3" json:"id_prefix,omitempty"`     // In lower-case hex. Revisions whose ids begin otherwise may be left out.
+	OnlySizes     bool   `protobuf:"varint,61,opt,name=only_sizes,json=onlySizes,proto3" json:"only_sizes,omitempty"` // Files' contents may be left empty, with their sizes in the reply.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -566,12 +569,27 @@ func (x *HistoryRequest) GetClaim() *Claim {
 	return nil
 }
 
+func (x *HistoryRequest) GetIdPrefix() string {
+	if x != nil {
+		return x.IdPrefix
+	}
+	return ""
+}
+
+func (x *HistoryRequest) GetOnlySizes() bool {
+	if x != nil {
+		return x.OnlySizes
+	}
+	return false
+}
+
 type HistoryReply struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Revisions     []*Revision            `protobuf:"bytes,1,rep,name=revisions,proto3" json:"revisions,omitempty"`
 	Paths         [][]byte               `protobuf:"bytes,2,rep,name=paths,proto3" json:"paths,omitempty"` // One for each revision.
 	More          bool                   `protobuf:"varint,3,opt,name=more,proto3" json:"more,omitempty"`
-	Proof         *Proof                 `protobuf:"bytes,200,opt,name=proof,proto3" json:"proof,omitempty"` // Of the request's claim.
+	Proof         *Proof                 `protobuf:"bytes,200,opt,name=proof,proto3" json:"proof,omitempty"`        // Of the request's claim.
+	Sizes         []uint64               `protobuf:"varint,60,rep,packed,name=sizes,proto3" json:"sizes,omitempty"` // One for each revision, if their contents were left empty.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -630,6 +648,13 @@ func (x *HistoryReply) GetMore() bool {
 func (x *HistoryReply) GetProof() *Proof {
 	if x != nil {
 		return x.Proof
+	}
+	return nil
+}
+
+func (x *HistoryReply) GetSizes() []uint64 {
+	if x != nil {
+		return x.Sizes
 	}
 	return nil
 }
@@ -1202,7 +1227,7 @@ const file_folder_proto_rawDesc = "" +
 	"\x06spared\x18\x05 \x03(\x06R\x06spared\x12\x1c\n" +
 	"\n" +
 	"to_time_ns\x18\x06 \x01(\x03R\btoTimeNs\x12\x16\n" +
-	"\x06device\x18\a \x01(\tR\x06device\"\xdd\x02\n" +
+	"\x06device\x18\a \x01(\tR\x06device\"\x99\x03\n" +
 	"\x0eHistoryRequest\x12\x16\n" +
 	"\x06folder\x18\x01 \x01(\x04R\x06folder\x12\x12\n" +
 	"\x04file\x18\x02 \x01(\x06R\x04file\x12\x12\n" +
@@ -1215,12 +1240,16 @@ const file_folder_proto_rawDesc = "" +
 	"withPurged\x12\x13\n" +
 	"\x04last\x18\xbe\x01 \x01(\rR\x04last\x12\x17\n" +
 	"\x06sought\x18\xbf\x01 \x03(\fR\x06sought\x12#\n" +
-	"\x05claim\x18\xc8\x01 \x01(\v2\f.vouch.ClaimR\x05claim\"\x8c\x01\n" +
+	"\x05claim\x18\xc8\x01 \x01(\v2\f.vouch.ClaimR\x05claim\x12\x1b\n" +
+	"\tid_prefix\x18< \x01(\tR\bidPrefix\x12\x1d\n" +
+	"\n" +
+	"only_sizes\x18= \x01(\bR\tonlySizes\"\xa2\x01\n" +
 	"\fHistoryReply\x12-\n" +
 	"\trevisions\x18\x01 \x03(\v2\x0f.vouch.RevisionR\trevisions\x12\x14\n" +
 	"\x05paths\x18\x02 \x03(\fR\x05paths\x12\x12\n" +
 	"\x04more\x18\x03 \x01(\bR\x04more\x12#\n" +
-	"\x05proof\x18\xc8\x01 \x01(\v2\f.vouch.ProofR\x05proof\"\x9a\x01\n" +
+	"\x05proof\x18\xc8\x01 \x01(\v2\f.vouch.ProofR\x05proof\x12\x14\n" +
+	"\x05sizes\x18< \x03(\x04R\x05sizes\"\x9a\x01\n" +
 	"\x05Claim\x12\x16\n" +
 	"\x06folder\x18\x01 \x01(\x04R\x06folder\x12)\n" +
 	"\bposition\x18\x02 \x01(\v2\r.vouch.CursorR\bposition\x12-\n" +

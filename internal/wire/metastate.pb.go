@@ -401,20 +401,21 @@ func (x *ShardState) GetFork() uint64 {
 }
 
 type FolderState struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Head          *Cursor                `protobuf:"bytes,1,opt,name=head,proto3" json:"head,omitempty"`
-	Period        uint64                 `protobuf:"varint,2,opt,name=period,proto3" json:"period,omitempty"`  // Of the head.
-	Expired       *Cursor                `protobuf:"bytes,3,opt,name=expired,proto3" json:"expired,omitempty"` // The log is whole after this position.
-	ExpiredTimeNs int64                  `protobuf:"varint,4,opt,name=expired_time_ns,json=expiredTimeNs,proto3" json:"expired_time_ns,omitempty"`
-	Usage         *Usage                 `protobuf:"bytes,40,opt,name=usage,proto3" json:"usage,omitempty"` // Unset until format 4 touches the folder.
-	Locks         *FolderLocks           `protobuf:"bytes,60,opt,name=locks,proto3" json:"locks,omitempty"` // Unset until the first is taken.
-	Brakes        *FolderBrakes          `protobuf:"bytes,80,opt,name=brakes,proto3" json:"brakes,omitempty"`
-	Forks         []*Fork                `protobuf:"bytes,90,rep,name=forks,proto3" json:"forks,omitempty"`                              // Those that a revision has followed, oldest first.
-	PeakNs        int64                  `protobuf:"varint,130,opt,name=peak_ns,json=peakNs,proto3" json:"peak_ns,omitempty"`            // The latest time from which the clock that dates its revisions has gone back.
-	Recalled      uint64                 `protobuf:"varint,190,opt,name=recalled,proto3" json:"recalled,omitempty"`                      // The last position that took up content which the folder had had, or moved a file out.
-	HasTickets    bool                   `protobuf:"varint,81,opt,name=has_tickets,json=hasTickets,proto3" json:"has_tickets,omitempty"` // Until some device's has been voided, all are zero.
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Head           *Cursor                `protobuf:"bytes,1,opt,name=head,proto3" json:"head,omitempty"`
+	Period         uint64                 `protobuf:"varint,2,opt,name=period,proto3" json:"period,omitempty"`  // Of the head.
+	Expired        *Cursor                `protobuf:"bytes,3,opt,name=expired,proto3" json:"expired,omitempty"` // The log is whole after this position.
+	ExpiredTimeNs  int64                  `protobuf:"varint,4,opt,name=expired_time_ns,json=expiredTimeNs,proto3" json:"expired_time_ns,omitempty"`
+	Usage          *Usage                 `protobuf:"bytes,40,opt,name=usage,proto3" json:"usage,omitempty"` // Unset until format 4 touches the folder.
+	Locks          *FolderLocks           `protobuf:"bytes,60,opt,name=locks,proto3" json:"locks,omitempty"` // Unset until the first is taken.
+	Brakes         *FolderBrakes          `protobuf:"bytes,80,opt,name=brakes,proto3" json:"brakes,omitempty"`
+	Forks          []*Fork                `protobuf:"bytes,90,rep,name=forks,proto3" json:"forks,omitempty"`                                          // Those that a revision has followed, oldest first.
+	PeakNs         int64                  `protobuf:"varint,130,opt,name=peak_ns,json=peakNs,proto3" json:"peak_ns,omitempty"`                        // The latest time from which the clock that dates its revisions has gone back.
+	Recalled       uint64                 `protobuf:"varint,190,opt,name=recalled,proto3" json:"recalled,omitempty"`                                  // The last position that took up content which the folder had had, or moved a file out.
+	HasTickets     bool                   `protobuf:"varint,81,opt,name=has_tickets,json=hasTickets,proto3" json:"has_tickets,omitempty"`             // Until some device's has been voided, all are zero.
+	DeparturesFrom uint64                 `protobuf:"varint,61,opt,name=departures_from,json=departuresFrom,proto3" json:"departures_from,omitempty"` // The first position that listed the name that it left, if any.
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *FolderState) Reset() {
@@ -522,6 +523,13 @@ func (x *FolderState) GetHasTickets() bool {
 		return x.HasTickets
 	}
 	return false
+}
+
+func (x *FolderState) GetDeparturesFrom() uint64 {
+	if x != nil {
+		return x.DeparturesFrom
+	}
+	return 0
 }
 
 // Ticket is what a device's commits in a folder must carry.
@@ -1526,7 +1534,7 @@ const file_metastate_proto_rawDesc = "" +
 	"\n" +
 	"running_ns\x18\t \x01(\x03R\trunningNs\x12\x10\n" +
 	"\x03era\x18Z \x01(\x04R\x03era\x12\x12\n" +
-	"\x04fork\x18[ \x01(\x04R\x04fork\"\x8f\x03\n" +
+	"\x04fork\x18[ \x01(\x04R\x04fork\"\xb8\x03\n" +
 	"\vFolderState\x12!\n" +
 	"\x04head\x18\x01 \x01(\v2\r.vouch.CursorR\x04head\x12\x16\n" +
 	"\x06period\x18\x02 \x01(\x04R\x06period\x12'\n" +
@@ -1539,7 +1547,8 @@ const file_metastate_proto_rawDesc = "" +
 	"\apeak_ns\x18\x82\x01 \x01(\x03R\x06peakNs\x12\x1b\n" +
 	"\brecalled\x18\xbe\x01 \x01(\x04R\brecalled\x12\x1f\n" +
 	"\vhas_tickets\x18Q \x01(\bR\n" +
-	"hasTickets\" \n" +
+	"hasTickets\x12'\n" +
+	"\x0fdepartures_from\x18= \x01(\x04R\x0edeparturesFrom\" \n" +
 	"\x06Ticket\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\"\x8b\x02\n" +
 	"\bLogEntry\x12+\n" +

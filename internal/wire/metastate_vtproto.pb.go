@@ -169,6 +169,7 @@ func (m *FolderState) CloneVT() *FolderState {
 	r.PeakNs = m.PeakNs
 	r.Recalled = m.Recalled
 	r.HasTickets = m.HasTickets
+	r.DeparturesFrom = m.DeparturesFrom
 	if rhs := m.Forks; rhs != nil {
 		tmpContainer := make([]*Fork, len(rhs))
 		for k, v := range rhs {
@@ -643,6 +644,9 @@ func (this *FolderState) EqualVT(that *FolderState) bool {
 		return false
 	}
 	if !this.Locks.EqualVT(that.Locks) {
+		return false
+	}
+	if this.DeparturesFrom != that.DeparturesFrom {
 		return false
 	}
 	if !this.Brakes.EqualVT(that.Brakes) {
@@ -1539,6 +1543,13 @@ func (m *FolderState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x5
 		i--
 		dAtA[i] = 0x82
+	}
+	if m.DeparturesFrom != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DeparturesFrom))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xe8
 	}
 	if m.Locks != nil {
 		size, err := m.Locks.MarshalToSizedBufferVT(dAtA[:i])
@@ -2724,6 +2735,9 @@ func (m *FolderState) SizeVT() (n int) {
 	if m.Locks != nil {
 		l = m.Locks.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.DeparturesFrom != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.DeparturesFrom))
 	}
 	if m.Brakes != nil {
 		l = m.Brakes.SizeVT()
@@ -4380,6 +4394,25 @@ func (m *FolderState) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 61:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DeparturesFrom", wireType)
+			}
+			m.DeparturesFrom = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DeparturesFrom |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 80:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Brakes", wireType)
@@ -8276,6 +8309,25 @@ func (m *FolderState) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 61:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DeparturesFrom", wireType)
+			}
+			m.DeparturesFrom = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DeparturesFrom |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 80:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Brakes", wireType)

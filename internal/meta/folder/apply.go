@@ -246,6 +246,7 @@ func (w *writer) add(previous, next *wire.Revision) *wire.Memo {
 	if next.User != "" {
 		w.tx.Set(w.authorKey(next), present)
 	}
+	w.noteDeparture(previous, next)
 	w.retain(previous, next)
 	return &wire.Memo{File: next.File, Seq: next.Seq, Revision: next.Id, Basis: next.ContentId}
 }

@@ -3,7 +3,9 @@ package folder
 import (
 	"bytes"
 	"cmp"
+	"encoding/hex"
 	"slices"
+	"strings"
 
 	"vouch/internal/meta/kv"
 	"vouch/internal/rpc"
@@ -28,6 +30,11 @@ func History(r kv.Reader, request *wire.HistoryRequest) (_ *wire.HistoryReply, e
 			p.add(r)
 			p.bytes += len(path)
 			reply.Paths = append(reply.Paths, path)
+			if request.OnlySizes {
+				if reply.Sizes = append(reply.Sizes, r.Content.GetSize()); r.Kind == wire.Kind_FILE {
+					r.Content = nil
+				}
+			}
 		}
 		return !reply.More
 	}
@@ -62,14 +69,21 @@ func History(r kv.Reader, request *wire.HistoryRequest) (_ *wire.HistoryReply, e
 			v.scanChains(files, request, add)
 			break
 		}
-		wanted := func(r *wire.Revision) bool {
-			return slices.ContainsFunc(found, func(d *wire.Revision) bool { return d.File == r.File }) || within(names.of(r), path)
+		tree := subtree{v, path, found, names}
+		if named, known := v.withIDPrefix(request); known {
+			v.visitAt(named, func(r *wire.Revision) bool { return !tree.holds(r) || add(r) })
+			break
 		}
-		after := v.startOf(request, v.table(logTag), func(key, value []byte) bool {
-			r := kv.Decode[wire.LogEntry](key, value).Revision
-			return r.Purge == nil && wanted(r)
-		})
-		v.scanLog(after, func(entry *wire.LogEntry) bool { return !wanted(entry.Revision) || add(entry.Revision) })
+		after := request.AfterSeq
+		if left := request.Last; after == 0 && left > 0 {
+			tree.history(0, true, false, func(r *wire.Revision) bool {
+				if r.Purge == nil {
+					after, left = r.Seq-1, left-1
+				}
+				return left > 0
+			})
+		}
+		tree.history(after, false, request.WithPurged, add)
 	}
 	reply.Revisions = p.revisions
 	return reply, nil
@@ -79,14 +93,48 @@ func (v view) retainsAll(hashes []byte) bool {
 	return !slices.ContainsFunc(wire.SplitHashes(hashes), func(hash wire.Hash) bool { return v.block(hash).references == 0 })
 }
 
-// startOf returns the position after which a page begins, in a table whose keys end in positions.
-func (v view) startOf(request *wire.HistoryRequest, table kv.Key, counts func(key, value []byte) bool) uint64 {
+// mostLikeIDs bounds the lookups for one prefix. A shorter one than that allows is sought in the history.
+const mostLikeIDs = 256
+
+// withIDPrefix returns the positions of the revisions whose ids begin as a request asks, if it does and they are few.
+func (v view) withIDPrefix(request *wire.HistoryRequest) (positions []uint64, known bool) {
+	rest := 2*wire.IDSize - len(request.IdPrefix)
+	if request.IdPrefix == "" || rest < 0 || request.WithPurged {
+		return nil, false
+	}
+	first, err := hex.DecodeString(request.IdPrefix + strings.Repeat("0", rest))
+	if err != nil {
+		return nil, true
+	}
+	last, _ := hex.DecodeString(request.IdPrefix + strings.Repeat("f", rest))
+	like := 0
+	kv.Scan(v, v.memoKey(first), kv.After(v.memoKey(last)), func(key, _ []byte) bool {
+		id := key[len(key)-wire.IDSize:]
+		if memo := v.memo(id); !memo.Dropped && bytes.Equal(memo.Revision, id) && memo.Seq > request.AfterSeq {
+			positions = append(positions, memo.Seq)
+		}
+		like++
+		return like <= mostLikeIDs
+	})
+	return positions, like <= mostLikeIDs
+}
+
+// visitAt visits the revisions at some positions, oldest first.
+func (v view) visitAt(positions []uint64, visit func(*wire.Revision) bool) {
+	slices.Sort(positions)
+	for _, seq := range slices.Compact(positions) {
+		if !visit(v.entry(seq).Revision) {
+			return
+		}
+	}
+}
+
+// startOf returns the position after which a page of a file's chain begins.
+func (v view) startOf(request *wire.HistoryRequest, file uint64) uint64 {
 	after, left := request.AfterSeq, request.Last
 	if after == 0 && left > 0 {
-		kv.ScanBack(v, table, table.End(), func(key, value []byte) bool {
-			if counts(key, value) {
-				after, left = kv.LastNumber(key)-1, left-1
-			}
+		kv.ScanBack(v, v.chainKey(file), v.chainKey(file).End(), func(key, _ []byte) bool {
+			after, left = kv.LastNumber(key)-1, left-1
 			return left > 0
 		})
 	}
@@ -99,6 +147,10 @@ func (v view) scanChains(files []uint64, request *wire.HistoryRequest, visit fun
 			files = append(files, v.numbers(v.copiesKey(file))...)
 		}
 	}
+	if named, known := v.withIDPrefix(request); known {
+		v.visitAt(named, func(r *wire.Revision) bool { return !slices.Contains(files, r.File) || visit(r) })
+		return
+	}
 	var positions []uint64
 	for _, file := range files {
 		_, node := v.node(file)
@@ -107,18 +159,13 @@ func (v view) scanChains(files []uint64, request *wire.HistoryRequest, visit fun
 		}
 		positions = append(positions, node.Seq)
 		enough := len(positions) + pageRevisions
-		after := v.startOf(request, v.chainKey(file), func(_, _ []byte) bool { return true })
+		after := v.startOf(request, file)
 		kv.Scan(v, kv.After(v.chainKey(file).Number(after)), v.chainKey(file).End(), func(key, _ []byte) bool {
 			positions = append(positions, kv.LastNumber(key))
 			return len(positions) < enough
 		})
 	}
-	slices.Sort(positions)
-	for _, seq := range slices.Compact(positions) {
-		if !visit(v.entry(seq).Revision) {
-			return
-		}
-	}
+	v.visitAt(positions, visit)
 }
 
 // lookup returns the heads of the files at a path: the living one first, then
@@ -127,22 +174,12 @@ func (v view) lookup(path []byte) (found []*wire.Revision, _ error) {
 	if len(path) == 0 {
 		return nil, nil
 	}
-	directories := []uint64{wire.RootDirectory}
 	for name := range bytes.SplitSeq(path, []byte("/")) {
 		if err := wire.CheckName(name); err != nil {
 			return nil, rpc.Errorf(rpc.Invalid, "%v", err)
 		}
-		var files []uint64
-		for _, directory := range directories {
-			place := &wire.Place{Directory: directory, Name: name}
-			if file := v.occupant(place); file != 0 {
-				files = append(files, file)
-			}
-			files = append(files, v.numbers(v.gravesKey(place))...)
-		}
-		directories = files
 	}
-	for _, file := range directories {
+	for _, file := range v.filesIn(v.placesOf(path)) {
 		found = append(found, v.head(file))
 	}
 	if len(found) == 0 {
@@ -150,6 +187,28 @@ func (v view) lookup(path []byte) (found []*wire.Revision, _ error) {
 	}
 	slices.SortFunc(found, func(a, b *wire.Revision) int { return cmp.Compare(recency(b), recency(a)) })
 	return found, nil
+}
+
+// placesOf returns a path's last name in each directory, living or deleted, that has the rest of it.
+func (v view) placesOf(path []byte) (places []*wire.Place) {
+	directories, slash := []uint64{wire.RootDirectory}, bytes.LastIndexByte(path, '/')
+	if slash >= 0 {
+		directories = v.filesIn(v.placesOf(path[:slash]))
+	}
+	for _, directory := range directories {
+		places = append(places, &wire.Place{Directory: directory, Name: path[slash+1:]})
+	}
+	return places
+}
+
+func (v view) filesIn(places []*wire.Place) (files []uint64) {
+	for _, place := range places {
+		if file := v.occupant(place); file != 0 {
+			files = append(files, file)
+		}
+		files = append(files, v.numbers(v.gravesKey(place))...)
+	}
+	return files
 }
 
 func recency(r *wire.Revision) uint64 {

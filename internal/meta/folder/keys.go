@@ -10,6 +10,7 @@
 //	f folder file              TreeNode
 //	n folder dir name          the living file with that name
 //	t folder dir name 0 file   a file that lies deleted there
+//	e folder dir name 0 seq    a file that left the name after that revision
 //	h folder file seq          a replaced revision that is still retained
 //	c folder file copy         a conflict copy of the file
 //	o folder id                Memo, for an op or a revision
@@ -40,31 +41,32 @@ import (
 func readable(format uint32) bool { return format >= 1 && format <= formats.Shard }
 
 const (
-	shardTag    = 'S'
-	folderTag   = 'F'
-	logTag      = 'l'
-	nodeTag     = 'f'
-	nameTag     = 'n'
-	graveTag    = 't'
-	chainTag    = 'h'
-	copyTag     = 'c'
-	memoTag     = 'o'
-	blockTag    = 'b'
-	uploadTag   = 'u'
-	brakeTag    = 'K'
-	stopTag     = 'B'
-	damageTag   = 'D'
-	ticketTag   = 'T'
-	purgeTag    = 'P'
-	undoingTag  = 'U'
-	lockTag     = 'L'
-	trailTag    = 'M'
-	holderTag   = 'H'
-	authorTag   = 'a'
-	downloadTag = 'g'
-	queueTag    = 'q'
-	dateTag     = 'd'
-	releasedTag = 'r'
+	shardTag     = 'S'
+	folderTag    = 'F'
+	logTag       = 'l'
+	nodeTag      = 'f'
+	nameTag      = 'n'
+	graveTag     = 't'
+	departureTag = 'e'
+	chainTag     = 'h'
+	copyTag      = 'c'
+	memoTag      = 'o'
+	blockTag     = 'b'
+	uploadTag    = 'u'
+	brakeTag     = 'K'
+	stopTag      = 'B'
+	damageTag    = 'D'
+	ticketTag    = 'T'
+	purgeTag     = 'P'
+	undoingTag   = 'U'
+	lockTag      = 'L'
+	trailTag     = 'M'
+	holderTag    = 'H'
+	authorTag    = 'a'
+	downloadTag  = 'g'
+	queueTag     = 'q'
+	dateTag      = 'd'
+	releasedTag  = 'r'
 )
 
 // present is the value of a key that only has to exist.

@@ -181,6 +181,7 @@ func (e *expiry) drop(v view, usage *wire.Usage, old, next *wire.Revision) {
 		e.tx.Delete(v.authorKey(old))
 	}
 	e.dropMemo(v, old)
+	e.dropDeparture(v, old, next)
 	e.tx.Delete(v.chainKey(old.File).Number(old.Seq))
 	for _, hash := range subtract(old.Content.GetHashes(), next.GetContent().GetHashes()) {
 		e.budget--

@@ -3,7 +3,6 @@ package folder
 import (
 	"cmp"
 	"fmt"
-	"slices"
 	"time"
 
 	"vouch/internal/meta/folder/undo"
@@ -118,26 +117,16 @@ func (v view) replacedBy(entry *wire.LogEntry) *wire.Revision {
 
 // lastSweep undoes the latest run of deletions at or below a path.
 func (v view) lastSweep(top []byte) (map[uint64]*change, error) {
-	if _, err := v.lookup(top); err != nil {
+	tops, err := v.lookup(top)
+	if err != nil {
 		return nil, err
 	}
-	names := newPaths(v.head)
-	var graves []*wire.Revision
-	for _, file := range v.numbers(v.table(graveTag)) {
-		if r := v.head(file); within(names.of(r), top) {
-			graves = append(graves, r)
-		}
-	}
-	slices.SortFunc(graves, func(a, b *wire.Revision) int { return cmp.Compare(b.Seq, a.Seq) })
-	changes, taken := map[uint64]*change{}, map[string]bool{}
-	expired := v.state().Expired.Seq
+	names, changes, taken := newPaths(v.head), map[uint64]*change{}, map[string]bool{}
 	var later *wire.Revision
 	var newest uint64 // The position of the last save of any file that is taken.
-	for _, r := range graves {
-		if r.Seq <= expired {
-			break
-		}
-		entry := v.entry(r.Seq)
+	for _, seq := range (subtree{v, top, tops, names}).deletions(func() {}) {
+		entry := v.entry(seq)
+		r := entry.Revision
 		before := v.replacedBy(entry)
 		if r.SavedNs != before.SaveTimeNs() { // One that was held to its parent's time says nothing of a pause.
 			if later != nil && time.Duration(later.SaveTimeNs()-r.SaveTimeNs()).Abs() > sweepGap {

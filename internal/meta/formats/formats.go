@@ -6,7 +6,7 @@ package formats
 
 // The newest formats of a shard and of the control group.
 const (
-	Shard   = 7
+	Shard   = 8
 	Control = 5
 )
 
@@ -60,6 +60,8 @@ const (
 	Implicated    = 7 // Damage says whether the device was ever stopped for it.
 	RoomForSaves  = 7 // Uploads that no save names leave room for one that fits.
 	CrowdedXattrs = 7 // Extended attributes that cannot be merged mark their revision.
+
+	Departures = 8 // The names that files have left are listed.
 )
 
 // The control group's rules.
