@@ -1,11 +1,13 @@
 package gateway_test
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"fmt"
 	"log/slog"
 	"net"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -68,14 +70,20 @@ func (roomyDisk) Space() (disk.Space, error) { return disk.Space{Total: 1 << 40,
 func startCluster(t *testing.T, limits gateway.Limits) *cluster { return startGateways(t, 2, limits) }
 
 func startGateways(t *testing.T, gateways int, limits gateway.Limits) *cluster {
+	return startInZones(t, limits, make([]string, gateways)...)
+}
+
+// startInZones starts a gateway in each. Without a name, it has a zone to itself.
+func startInZones(t *testing.T, limits gateway.Limits, gateways ...string) *cluster {
+	zones := append(make([]string, 6), gateways...)
 	ctx, cancel := context.WithTimeout(t.Context(), 3*patience)
 	t.Cleanup(cancel)
 	c := &cluster{Trust: rpctest.NewTrust(t), t: t, ctx: ctx, ahead: new(atomic.Int64)}
 	var listeners []net.Listener
 	var seeds []string
-	for i, role := range strings.Fields("meta meta meta block block block" + strings.Repeat(" gateway", gateways)) {
+	for i, role := range strings.Fields("meta meta meta block block block" + strings.Repeat(" gateway", len(gateways))) {
 		listeners = append(listeners, rpctest.Listen(t))
-		c.servers = append(c.servers, &wire.Server{Name: fmt.Sprint(role, i), Role: role, Address: listeners[i].Addr().String(), Zone: fmt.Sprint(i)})
+		c.servers = append(c.servers, &wire.Server{Name: fmt.Sprint(role, i), Role: role, Address: listeners[i].Addr().String(), Zone: cmp.Or(zones[i], fmt.Sprint(i))})
 		if role == "meta" {
 			seeds = append(seeds, c.servers[i].Address)
 		}
@@ -160,12 +168,12 @@ func (c *cluster) eventually(condition func() bool) {
 	require.Eventually(c.t, condition, patience, 5*time.Millisecond)
 }
 
-// count sums a gateway's counter or gauge over its labels.
-func (g *gatewayNode) count(name string) (sum int) {
+// count sums a gateway's counter or gauge over its labels, or over those given.
+func (g *gatewayNode) count(name string, labels ...string) (sum int) {
 	families, _ := g.metrics.Gather()
 	for _, family := range families {
 		for _, metric := range family.Metric {
-			if family.GetName() == "vouch_gateway_"+name {
+			if family.GetName() == "vouch_gateway_"+name && (labels == nil || slices.Contains(labels, metric.Label[0].GetValue())) {
 				sum += int(metric.GetCounter().GetValue() + metric.GetGauge().GetValue())
 			}
 		}

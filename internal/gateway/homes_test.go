@@ -182,6 +182,11 @@ func TestFoldersLeaveAFailedHomeAndMissNothing(t *testing.T) {
 					require.NoError(t, saves.Wait())
 					require.NoError(t, m.saveEverywhere(1, 10).Wait())
 					m.requireAllHeard()
+					reasons, moves := map[string][]string{"stopped": {"closed"}, "silent": {"silent"}, "cut off from the servers": {"sent_away", "calls_failed"}}[name], 0
+					for _, g := range m.gateways {
+						moves += g.count("moves_total", reasons...)
+					}
+					require.True(t, moves > 0 || name == "drained", "the reason is counted")
 					if name == "drained" {
 						m.awaitConnections(0, m.gateways[failed])
 					}

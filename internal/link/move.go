@@ -132,7 +132,31 @@ func (n *connection) setUnserved(why error) {
 
 func (n *connection) doubt() { n.consider(reason{}) }
 
+func (n *connection) whyLeft() wire.Left {
+	if fault := n.fault.Load(); fault != nil {
+		return *fault
+	} else if n.Context().Err() != nil {
+		return wire.Left_CLOSED
+	}
+	return wire.Left_REHOMED
+}
+
+func (why reason) left(silent bool) wire.Left {
+	switch {
+	case why.clogged:
+		return wire.Left_CLOGGED
+	case why.failing:
+		return wire.Left_SENT_AWAY
+	case why.address != "":
+		return wire.Left_REHOMED
+	case silent:
+		return wire.Left_SILENT
+	}
+	return wire.Left_CALLS_FAILED
+}
+
 func (n *connection) consider(why reason) {
+	n.fault.Store(new(why.left(n.Silent())))
 	if n.extra.Load() {
 		go n.client.doubtExtra(n)
 		return
@@ -177,6 +201,7 @@ func (c *Client) stay(ctx context.Context, n *connection) *connection {
 				n = spare
 			} else if settled == nil || c.currentPace().urges(why, n.Silent()) { // Any other cause that still holds will be heard of again.
 				n = c.move(ctx, n, why)
+				n.fault.Store(nil)
 				settled = time.After(c.currentPace().settle())
 			}
 		}

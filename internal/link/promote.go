@@ -27,7 +27,8 @@ func (c *Client) promote(failed bool) *connection {
 	if len(spares) == 0 || !failed && !c.mainIsNeedless() {
 		return nil
 	}
-	old, n := c.current, spares[0]
+	old := c.current
+	n := spares[max(0, slices.IndexFunc(spares, func(n *connection) bool { return !c.zones.shared(n.address, old.address) }))]
 	n.extra.Store(false)
 	select {
 	case <-n.doubted: // From when it was last the main one.

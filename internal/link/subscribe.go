@@ -23,6 +23,7 @@ type subscription struct {
 	folder uint64
 	cursor *wire.Cursor // The last revision put in the inbox.
 	on     *connection  // Where it was last asked for. Updates from any other are ignored.
+	left   wire.Left    // Why it left the connection before, until a gateway is told.
 	asked  bool         // A restart from the cursor is coming, so gaps are expected.
 	queued bool         // That restart is still in the inbox.
 	ahead  ahead.Held[early]
@@ -81,9 +82,15 @@ func (c *Client) ask(subscriptions ...*subscription) {
 		n := c.route(s.folder)
 		if s.on != n {
 			to(s.on).Drop = append(to(s.on).Drop, s.folder)
+			if s.on != nil {
+				s.left = s.on.whyLeft()
+			}
 		}
 		s.on, s.asked, s.queued = n, true, false
-		to(n).Subscriptions = append(to(n).Subscriptions, &wire.Subscription{Folder: s.folder, After: s.cursor})
+		to(n).Subscriptions = append(to(n).Subscriptions, &wire.Subscription{Folder: s.folder, After: s.cursor, Left: s.left})
+		if n != nil {
+			s.left = wire.Left_STAYED
+		}
 	}
 	for n, request := range requests {
 		n.subscribe(request)
@@ -144,6 +151,7 @@ func (c *Client) applyWelcome() {
 	}
 	c.current.welcome = nil
 	c.gateways = slices.Compact(slices.Sorted(slices.Values(slices.Concat(c.cfg.Gateways, welcome.Gateways))))
+	c.zones = zonesOf(welcome.Listed)
 	confirmGateways(c.cfg.Dialer.Credentials, welcome)
 	c.current.noteRotation(welcome)
 	c.restored = c.current.terms.restored

@@ -49,3 +49,19 @@ func (n *connection) toldSilent(silent *wire.Gateways) {
 		}
 	}
 }
+
+// zones has each gateway's, by address, if it names one.
+type zones map[string]string
+
+func zonesOf(listed *wire.ClusterMap) zones {
+	z := zones{}
+	for _, gateway := range listed.GetServers() {
+		if gateway.Zone != "" {
+			z[gateway.Address] = gateway.Zone
+		}
+	}
+	return z
+}
+
+// shared reports whether two gateways are likely to fail together.
+func (z zones) shared(a, b string) bool { return z[a] != "" && z[a] == z[b] }

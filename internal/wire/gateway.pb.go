@@ -491,6 +491,7 @@ type Subscription struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Folder        uint64                 `protobuf:"varint,1,opt,name=folder,proto3" json:"folder,omitempty"`
 	After         *Cursor                `protobuf:"bytes,2,opt,name=after,proto3" json:"after,omitempty"`
+	Left          Left                   `protobuf:"varint,45,opt,name=left,proto3,enum=vouch.Left" json:"left,omitempty"` // It is only counted.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -537,6 +538,13 @@ func (x *Subscription) GetAfter() *Cursor {
 		return x.After
 	}
 	return nil
+}
+
+func (x *Subscription) GetLeft() Left {
+	if x != nil {
+		return x.Left
+	}
+	return Left_STAYED
 }
 
 // Update continues a folder's log. It splits a commit only past 8 MiB of revisions.
@@ -2365,7 +2373,7 @@ var File_gateway_proto protoreflect.FileDescriptor
 
 const file_gateway_proto_rawDesc = "" +
 	"\n" +
-	"\rgateway.proto\x12\x05vouch\x1a\vmodel.proto\x1a\vlocks.proto\x1a\rcontrol.proto\x1a\vsites.proto\"\xf0\x02\n" +
+	"\rgateway.proto\x12\x05vouch\x1a\vmodel.proto\x1a\vlocks.proto\x1a\rcontrol.proto\x1a\vsites.proto\x1a\vhomes.proto\"\xf0\x02\n" +
 	"\fHelloRequest\x12\x14\n" +
 	"\x05build\x18\x01 \x01(\tR\x05build\x12\x16\n" +
 	"\x06narrow\x18\x02 \x01(\bR\x06narrow\x12\x14\n" +
@@ -2406,10 +2414,11 @@ const file_gateway_proto_rawDesc = "" +
 	"\x10SubscribeRequest\x129\n" +
 	"\rsubscriptions\x18\x01 \x03(\v2\x13.vouch.SubscriptionR\rsubscriptions\x12\x12\n" +
 	"\x04drop\x18\x02 \x03(\x04R\x04drop\x12\x15\n" +
-	"\x05ahead\x18\xd2\x01 \x01(\bR\x05ahead\"K\n" +
+	"\x05ahead\x18\xd2\x01 \x01(\bR\x05ahead\"l\n" +
 	"\fSubscription\x12\x16\n" +
 	"\x06folder\x18\x01 \x01(\x04R\x06folder\x12#\n" +
-	"\x05after\x18\x02 \x01(\v2\r.vouch.CursorR\x05after\"\x91\x02\n" +
+	"\x05after\x18\x02 \x01(\v2\r.vouch.CursorR\x05after\x12\x1f\n" +
+	"\x04left\x18- \x01(\x0e2\v.vouch.LeftR\x04left\"\x91\x02\n" +
 	"\x06Update\x12\x16\n" +
 	"\x06folder\x18\x01 \x01(\x04R\x06folder\x12-\n" +
 	"\trevisions\x18\x02 \x03(\v2\x0f.vouch.RevisionR\trevisions\x12$\n" +
@@ -2619,12 +2628,13 @@ var file_gateway_proto_goTypes = []any{
 	(*SignedRestrictions)(nil),  // 36: vouch.SignedRestrictions
 	(*Site)(nil),                // 37: vouch.Site
 	(*Cursor)(nil),              // 38: vouch.Cursor
-	(*Revision)(nil),            // 39: vouch.Revision
-	(*Block)(nil),               // 40: vouch.Block
-	(*LockNews)(nil),            // 41: vouch.LockNews
-	(*Op)(nil),                  // 42: vouch.Op
-	(*Outcome)(nil),             // 43: vouch.Outcome
-	(*Sighting)(nil),            // 44: vouch.Sighting
+	(Left)(0),                   // 39: vouch.Left
+	(*Revision)(nil),            // 40: vouch.Revision
+	(*Block)(nil),               // 41: vouch.Block
+	(*LockNews)(nil),            // 42: vouch.LockNews
+	(*Op)(nil),                  // 43: vouch.Op
+	(*Outcome)(nil),             // 44: vouch.Outcome
+	(*Sighting)(nil),            // 45: vouch.Sighting
 }
 var file_gateway_proto_depIdxs = []int32{
 	33, // 0: vouch.Welcome.grants:type_name -> vouch.Grant
@@ -2634,29 +2644,30 @@ var file_gateway_proto_depIdxs = []int32{
 	37, // 4: vouch.Welcome.site:type_name -> vouch.Site
 	6,  // 5: vouch.SubscribeRequest.subscriptions:type_name -> vouch.Subscription
 	38, // 6: vouch.Subscription.after:type_name -> vouch.Cursor
-	39, // 7: vouch.Update.revisions:type_name -> vouch.Revision
-	40, // 8: vouch.Update.blocks:type_name -> vouch.Block
-	38, // 9: vouch.Update.after:type_name -> vouch.Cursor
-	41, // 10: vouch.Update.locks:type_name -> vouch.LockNews
-	42, // 11: vouch.CommitRequest.ops:type_name -> vouch.Op
-	40, // 12: vouch.CommitRequest.blocks:type_name -> vouch.Block
-	38, // 13: vouch.CommitRequest.cursor:type_name -> vouch.Cursor
-	32, // 14: vouch.CommitRequest.brake_used:type_name -> vouch.CommitRequest.BrakeUsedEntry
-	43, // 15: vouch.CommitReply.outcomes:type_name -> vouch.Outcome
-	40, // 16: vouch.PutBlockRequest.blocks:type_name -> vouch.Block
-	40, // 17: vouch.Relay.blocks:type_name -> vouch.Block
-	14, // 18: vouch.Relay.incoming:type_name -> vouch.Incoming
-	40, // 19: vouch.Carry.blocks:type_name -> vouch.Block
-	27, // 20: vouch.GatewayStats.behind:type_name -> vouch.ConnectedDevice
-	27, // 21: vouch.GatewayStats.asked:type_name -> vouch.ConnectedDevice
-	44, // 22: vouch.GatewayStats.sighted:type_name -> vouch.Sighting
-	29, // 23: vouch.GatewayStats.commit_latency:type_name -> vouch.Histogram
-	24, // 24: vouch.GatewayStats.timed:type_name -> vouch.TimedSave
-	25, // [25:25] is the sub-list for method output_type
-	25, // [25:25] is the sub-list for method input_type
-	25, // [25:25] is the sub-list for extension type_name
-	25, // [25:25] is the sub-list for extension extendee
-	0,  // [0:25] is the sub-list for field type_name
+	39, // 7: vouch.Subscription.left:type_name -> vouch.Left
+	40, // 8: vouch.Update.revisions:type_name -> vouch.Revision
+	41, // 9: vouch.Update.blocks:type_name -> vouch.Block
+	38, // 10: vouch.Update.after:type_name -> vouch.Cursor
+	42, // 11: vouch.Update.locks:type_name -> vouch.LockNews
+	43, // 12: vouch.CommitRequest.ops:type_name -> vouch.Op
+	41, // 13: vouch.CommitRequest.blocks:type_name -> vouch.Block
+	38, // 14: vouch.CommitRequest.cursor:type_name -> vouch.Cursor
+	32, // 15: vouch.CommitRequest.brake_used:type_name -> vouch.CommitRequest.BrakeUsedEntry
+	44, // 16: vouch.CommitReply.outcomes:type_name -> vouch.Outcome
+	41, // 17: vouch.PutBlockRequest.blocks:type_name -> vouch.Block
+	41, // 18: vouch.Relay.blocks:type_name -> vouch.Block
+	14, // 19: vouch.Relay.incoming:type_name -> vouch.Incoming
+	41, // 20: vouch.Carry.blocks:type_name -> vouch.Block
+	27, // 21: vouch.GatewayStats.behind:type_name -> vouch.ConnectedDevice
+	27, // 22: vouch.GatewayStats.asked:type_name -> vouch.ConnectedDevice
+	45, // 23: vouch.GatewayStats.sighted:type_name -> vouch.Sighting
+	29, // 24: vouch.GatewayStats.commit_latency:type_name -> vouch.Histogram
+	24, // 25: vouch.GatewayStats.timed:type_name -> vouch.TimedSave
+	26, // [26:26] is the sub-list for method output_type
+	26, // [26:26] is the sub-list for method input_type
+	26, // [26:26] is the sub-list for extension type_name
+	26, // [26:26] is the sub-list for extension extendee
+	0,  // [0:26] is the sub-list for field type_name
 }
 
 func init() { file_gateway_proto_init() }
@@ -2668,6 +2679,7 @@ func file_gateway_proto_init() {
 	file_locks_proto_init()
 	file_control_proto_init()
 	file_sites_proto_init()
+	file_homes_proto_init()
 	file_gateway_proto_msgTypes[0].OneofWrappers = []any{}
 	file_gateway_proto_msgTypes[8].OneofWrappers = []any{}
 	type x struct{}

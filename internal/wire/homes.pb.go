@@ -23,6 +23,68 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+// Left is why a device no longer follows a folder on the connection that it did.
+type Left int32
+
+const (
+	Left_STAYED       Left = 0
+	Left_REHOMED      Left = 1 // The folder's home is elsewhere, or can be used again.
+	Left_CLOSED       Left = 2
+	Left_SILENT       Left = 3
+	Left_SENT_AWAY    Left = 4
+	Left_CALLS_FAILED Left = 5
+	Left_CLOGGED      Left = 6
+)
+
+// Enum value maps for Left.
+var (
+	Left_name = map[int32]string{
+		0: "STAYED",
+		1: "REHOMED",
+		2: "CLOSED",
+		3: "SILENT",
+		4: "SENT_AWAY",
+		5: "CALLS_FAILED",
+		6: "CLOGGED",
+	}
+	Left_value = map[string]int32{
+		"STAYED":       0,
+		"REHOMED":      1,
+		"CLOSED":       2,
+		"SILENT":       3,
+		"SENT_AWAY":    4,
+		"CALLS_FAILED": 5,
+		"CLOGGED":      6,
+	}
+)
+
+func (x Left) Enum() *Left {
+	p := new(Left)
+	*p = x
+	return p
+}
+
+func (x Left) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Left) Descriptor() protoreflect.EnumDescriptor {
+	return file_homes_proto_enumTypes[0].Descriptor()
+}
+
+func (Left) Type() protoreflect.EnumType {
+	return &file_homes_proto_enumTypes[0]
+}
+
+func (x Left) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Left.Descriptor instead.
+func (Left) EnumDescriptor() ([]byte, []int) {
+	return file_homes_proto_rawDescGZIP(), []int{0}
+}
+
 // Homes tells a device at which gateway to follow and commit each folder. It is
 // only advice: any gateway serves any folder.
 type Homes struct {
@@ -405,7 +467,18 @@ const file_homes_proto_rawDesc = "" +
 	"FolderWork\x12\x16\n" +
 	"\x06folder\x18\x01 \x01(\x04R\x06folder\x12\x18\n" +
 	"\amembers\x18\x02 \x01(\rR\amembers\x12\x12\n" +
-	"\x04work\x18\x03 \x01(\x01R\x04workB\x15Z\x13vouch/internal/wireb\x06proto3"
+	"\x04work\x18\x03 \x01(\x01R\x04work*e\n" +
+	"\x04Left\x12\n" +
+	"\n" +
+	"\x06STAYED\x10\x00\x12\v\n" +
+	"\aREHOMED\x10\x01\x12\n" +
+	"\n" +
+	"\x06CLOSED\x10\x02\x12\n" +
+	"\n" +
+	"\x06SILENT\x10\x03\x12\r\n" +
+	"\tSENT_AWAY\x10\x04\x12\x10\n" +
+	"\fCALLS_FAILED\x10\x05\x12\v\n" +
+	"\aCLOGGED\x10\x06B\x15Z\x13vouch/internal/wireb\x06proto3"
 
 var (
 	file_homes_proto_rawDescOnce sync.Once
@@ -419,22 +492,24 @@ func file_homes_proto_rawDescGZIP() []byte {
 	return file_homes_proto_rawDescData
 }
 
+var file_homes_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
 var file_homes_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_homes_proto_goTypes = []any{
-	(*Homes)(nil),      // 0: vouch.Homes
-	(*Gateways)(nil),   // 1: vouch.Gateways
-	(*HomeTable)(nil),  // 2: vouch.HomeTable
-	(*Placed)(nil),     // 3: vouch.Placed
-	(*HomeReport)(nil), // 4: vouch.HomeReport
-	(*FolderWork)(nil), // 5: vouch.FolderWork
-	nil,                // 6: vouch.Homes.AddressesEntry
-	nil,                // 7: vouch.HomeTable.PlacedEntry
+	(Left)(0),          // 0: vouch.Left
+	(*Homes)(nil),      // 1: vouch.Homes
+	(*Gateways)(nil),   // 2: vouch.Gateways
+	(*HomeTable)(nil),  // 3: vouch.HomeTable
+	(*Placed)(nil),     // 4: vouch.Placed
+	(*HomeReport)(nil), // 5: vouch.HomeReport
+	(*FolderWork)(nil), // 6: vouch.FolderWork
+	nil,                // 7: vouch.Homes.AddressesEntry
+	nil,                // 8: vouch.HomeTable.PlacedEntry
 }
 var file_homes_proto_depIdxs = []int32{
-	6, // 0: vouch.Homes.addresses:type_name -> vouch.Homes.AddressesEntry
-	7, // 1: vouch.HomeTable.placed:type_name -> vouch.HomeTable.PlacedEntry
-	5, // 2: vouch.HomeReport.busiest:type_name -> vouch.FolderWork
-	3, // 3: vouch.HomeTable.PlacedEntry.value:type_name -> vouch.Placed
+	7, // 0: vouch.Homes.addresses:type_name -> vouch.Homes.AddressesEntry
+	8, // 1: vouch.HomeTable.placed:type_name -> vouch.HomeTable.PlacedEntry
+	6, // 2: vouch.HomeReport.busiest:type_name -> vouch.FolderWork
+	4, // 3: vouch.HomeTable.PlacedEntry.value:type_name -> vouch.Placed
 	4, // [4:4] is the sub-list for method output_type
 	4, // [4:4] is the sub-list for method input_type
 	4, // [4:4] is the sub-list for extension type_name
@@ -452,13 +527,14 @@ func file_homes_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_homes_proto_rawDesc), len(file_homes_proto_rawDesc)),
-			NumEnums:      0,
+			NumEnums:      1,
 			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
 		GoTypes:           file_homes_proto_goTypes,
 		DependencyIndexes: file_homes_proto_depIdxs,
+		EnumInfos:         file_homes_proto_enumTypes,
 		MessageInfos:      file_homes_proto_msgTypes,
 	}.Build()
 	File_homes_proto = out.File

@@ -24,12 +24,12 @@ func (m *ClusterMap) Server(name string) *Server {
 	return nil
 }
 
-// ForDevices returns all that devices are told of the map: its gateways, by name and key, and its authorities.
+// ForDevices returns all that devices are told of the map: its gateways, by name, place and key, and its authorities.
 func (m *ClusterMap) ForDevices() *ClusterMap {
 	listed := &ClusterMap{Version: m.GetVersion(), Trust: m.GetTrust().ForDevices()}
 	for _, server := range m.GetServers() {
 		if server.Role == string(identity.Gateway) {
-			listed.Servers = append(listed.Servers, &Server{Name: server.Name, Role: server.Role, PublicKey: server.PublicKey, NextKey: server.NextKey})
+			listed.Servers = append(listed.Servers, &Server{Name: server.Name, Role: server.Role, Address: server.Address, Zone: server.ZoneKey(), PublicKey: server.PublicKey, NextKey: server.NextKey})
 		}
 	}
 	return listed

@@ -94,17 +94,44 @@ func (c *cluster) lag(lag time.Duration, gateways ...int) {
 	}
 }
 
-func TestFailedGatewaysLeaveOneAtATimeAndDrainedOnesAtOnce(t *testing.T) {
+func TestASilentZonesGatewaysLeaveTogether(t *testing.T) {
+	for _, left := range []int{35, 24, 18} {
+		c := newCluster(36)
+		all, reports := c.table, c.reports
+		c.reports = reports[:left]
+		c.run(silentRounds - 1)
+		require.Same(t, all, c.table, "a restart")
+		c.run(1)
+		require.Equal(t, addresses(left), c.table.Gateways)
+		c.reports = reports
+		c.run(1)
+		require.Equal(t, all.Gateways, c.table.Gateways)
+	}
+}
+
+func TestAPlannerThatHearsFewDropsOneAtATime(t *testing.T) {
+	c := newCluster(36)
+	c.reports = c.reports[:12]
+	c.run(silentRounds - 1)
+	for left := 35; left >= 24; left-- {
+		c.run(1)
+		require.Len(t, c.table.Gateways, left)
+		c.run(leavingRounds - 1)
+	}
+}
+
+func TestUnfitGatewaysLeaveOneAtATimeAndDrainedOnesAtOnce(t *testing.T) {
 	c := newCluster(6)
 	all, reports := c.table, c.reports
 	require.Equal(t, addresses(6), all.Gateways)
-	c.reports = reports[:3]
-	c.run(silentRounds - 1)
-	require.Same(t, all, c.table, "a restart")
+	for _, report := range reports[3:] {
+		report.Fit = false
+	}
 	for left := 5; left >= 3; left-- {
 		c.run(leavingRounds)
 		require.Len(t, c.table.Gateways, left)
 	}
+	c.run(leavingRounds)
 	reports[2].Fit = false
 	c.run(unfitRounds - 1)
 	require.Equal(t, addresses(3), c.table.Gateways, "an election")
@@ -174,4 +201,25 @@ func TestAGatewayThatLagsUnderFarMoreWorkKeepsItsDevices(t *testing.T) {
 	c.reports[7].Work = 3*c.reports[0].Work + 1
 	c.run(10 * leavingRounds)
 	require.Len(t, c.table.Gateways, 8)
+}
+
+func TestMembersOfOtherHomesStayWhenAGatewayLeaves(t *testing.T) {
+	all := addresses(24)
+	before, after := &wire.HomeTable{Gateways: all}, &wire.HomeTable{Gateways: all[1:]}
+	for _, members := range []uint32{20, 50, 90} {
+		var must, moved int
+		for folder := range uint64(500) {
+			for position := range uint32(leastWidth(int(members))) {
+				counts := []*wire.MemberCount{{Folder: folder, Members: members, Position: position}}
+				was := Choose(before, counts)[folder]
+				if was == all[0] {
+					must++
+				}
+				if was != Choose(after, counts)[folder] {
+					moved++
+				}
+			}
+		}
+		require.Less(t, moved, must*5/4, "in folders of %d", members)
+	}
 }

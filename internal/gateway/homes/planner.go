@@ -72,3 +72,16 @@ func (p *Planner) averageWork() {
 	least := forgottenPart * max(p.total/float64(len(p.roster.gateways)), easyWork)
 	maps.DeleteFunc(p.folders, func(_ uint64, f *wire.FolderWork) bool { return f.Work < least })
 }
+
+// Why says why a gateway is no home.
+func (p *Planner) Why(address string) string {
+	switch g := p.roster.gateways[address]; {
+	case g == nil:
+		return "silent"
+	case g.report.GetDraining():
+		return "draining"
+	case g.resting > 0:
+		return "slow"
+	}
+	return "unfit"
+}

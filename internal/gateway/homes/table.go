@@ -7,6 +7,7 @@ package homes
 
 import (
 	"cmp"
+	"math"
 	"slices"
 
 	"github.com/zeebo/xxh3"
@@ -71,15 +72,18 @@ func Of(table *wire.HomeTable, folder uint64, members int) []string {
 	return hashed(table.Gateways, folder, members)
 }
 
-// hashed changes only a gateway's own share of folders when it joins or leaves.
+// hashed draws each home by itself, so that a gateway which joins or leaves moves hardly any members but its own.
 func hashed(gateways []string, folder uint64, members int) []string {
-	byScore := func(a, b string) int {
-		return cmp.Compare(xxh3.HashStringSeed(a, folder), xxh3.HashStringSeed(b, folder))
+	homes := make([]string, min(leastWidth(members), len(gateways)))
+	for i := range homes {
+		best := uint64(math.MaxUint64)
+		for _, gateway := range gateways {
+			if score := xxh3.HashStringSeed(gateway, folder^uint64(i)<<32); score <= best && !slices.Contains(homes[:i], gateway) {
+				homes[i], best = gateway, score
+			}
+		}
 	}
-	if members <= membersPerHome {
-		return []string{slices.MinFunc(gateways, byScore)}
-	}
-	return slices.SortedFunc(slices.Values(gateways), byScore)[:min(leastWidth(members), len(gateways))]
+	return homes
 }
 
 func leastWidth(members int) int { return max(1, (members+membersPerHome-1)/membersPerHome) }
