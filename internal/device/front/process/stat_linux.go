@@ -98,7 +98,7 @@ func parseStat(line []byte) (threadStat, bool) {
 			numbers[field] = 10*numbers[field] + uint64(digit)
 		}
 	}
-	if field < exitField {
+	if field < exitField || numbers[threadsField] == 0 { // One that is being collected has lost its parent, group and session.
 		return threadStat{}, false
 	}
 	number := func(field int) uint64 { return numbers[field] }
