@@ -67,9 +67,27 @@ func errLost(request *wire.GetBlockRequest) error {
 	return rpc.Errorf(rpc.NotFound, "no server or connected member has a good copy of block %x", request.Hash)
 }
 
-// askMembers asks a few subscribers at a time, and returns the first good copy.
+// askMembers asks a few at a time, and returns the first good copy. Subscribers come first.
 func (s *Server) askMembers(ctx context.Context, request *wire.GetBlockRequest) (*wire.Block, error) {
-	members := s.members(request.Folder)
+	subscribers := s.members(request.Folder)
+	if block, err := s.askInWaves(ctx, subscribers, request); err == nil {
+		return block, nil
+	}
+	return s.askInWaves(ctx, s.otherMembers(request.Folder, subscribers), request)
+}
+
+// otherMembers lists the main connections of those that may read a folder and have not been asked.
+// A device subscribes nowhere while it takes a snapshot, which every member does after a restore.
+func (s *Server) otherMembers(folder uint64, asked []*session) []*session {
+	if s.roster.checkLease() != nil {
+		return nil
+	}
+	return slices.DeleteFunc(s.roster.sessions(), func(c *session) bool {
+		return c.hello.Load().GetExtra() || c.device.current().check(folder, wire.Permission_READ) != nil || slices.Contains(asked, c)
+	})
+}
+
+func (s *Server) askInWaves(ctx context.Context, members []*session, request *wire.GetBlockRequest) (*wire.Block, error) {
 	rand.Shuffle(len(members), func(i, j int) { members[i], members[j] = members[j], members[i] })
 	for wave := range slices.Chunk(members, supplyWave) {
 		if block := askWave(ctx, wave, request); block != nil {

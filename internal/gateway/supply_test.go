@@ -1,7 +1,9 @@
 package gateway_test
 
 import (
+	"fmt"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -41,5 +43,20 @@ func TestTheSearchForALostBlockEndsThoughAGatewayIsSilent(t *testing.T) {
 		c.gateways[0].upstream.stall(func(address string) bool { return address == c.gateways[1].address })
 		_, err := reader.Fetch(c.ctx, c.folder, wire.Sum(random(10)), 0)
 		require.True(t, link.IsNotFound(err), "%v", err)
+	})
+}
+
+func TestAMemberLendsALostBlockWhileItTakesASnapshot(t *testing.T) {
+	rpctest.Simulate(t, func(t *testing.T) {
+		c := startCluster(t, gateway.Limits{})
+		reader := c.join("reader", wire.Permission_READ, 0)
+		for i, permission := range []wire.Permission{wire.Permission_READ, wire.Permission_READ, wire.Permission_NONE} {
+			holder, data := c.join(fmt.Sprint("holder", i), permission, i%2), random(1000)
+			holder.create(data)
+			holder.Unsubscribe(c.folder)
+			time.Sleep(time.Second)
+			_, err := reader.Fetch(c.ctx, c.folder, wire.Sum(data), 0)
+			require.Equal(t, permission != wire.Permission_NONE, err == nil, "holder %d: %v", i, err)
+		}
 	})
 }

@@ -1,13 +1,17 @@
 package files_test
 
 import (
+	"context"
 	"fmt"
 	"os"
 	"slices"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"vouch/internal/rpc"
 	"vouch/internal/wire"
 )
 
@@ -136,5 +140,48 @@ func TestNoDeviceSendsAColleaguesEditOfItsSaveAgain(t *testing.T) {
 		connectInTurn(ana)
 		require.Equal(t, brief(tree{"cut": base}), brief(requireSame(ana)))
 		require.Len(t, ana.quarantined(), 1)
+	})
+}
+
+// borrowing asks a colleague for what the servers lack. That lends one block only once.
+type borrowing struct {
+	*member
+	lender *member
+	once   wire.Hash
+	isLent *atomic.Bool
+}
+
+func (r borrowing) Block(ctx context.Context, request *wire.GetBlockRequest) (*wire.Block, error) {
+	block, err := r.member.Block(ctx, request)
+	if hash := wire.Hash(request.Hash); rpc.CodeOf(err) == rpc.NotFound && (hash != r.once || !r.isLent.Swap(true)) {
+		if data, has := r.lender.LocalBlock(folderID, hash); has {
+			time.Sleep(10 * time.Millisecond)
+			return &wire.Block{Hash: request.Hash, Data: data}, nil
+		}
+	}
+	return block, err
+}
+
+func TestAFruitlessSearchCostsNoEditWhoseBlocksAMemberHas(t *testing.T) {
+	inBubble(t, func(t *testing.T, s *servers) {
+		ana, ben := s.join("ana"), s.join("ben")
+		ana.mkdir("d")
+		settle(ana, ben)
+		_, err := ben.Evict("shared", nil)
+		require.NoError(t, err)
+		strike := s.disaster(ana, ben)
+		lost, kept := noise(1, wire.BlockSize+megabyte), noise(2, 6*wire.BlockSize+megabyte)
+		ana.write("lost", lost)
+		ana.write("kept", kept)
+		settle(ana, ben)
+		for _, name := range []string{"lost", "kept"} {
+			ben.open(name, os.O_WRONLY|os.O_APPEND).write("ben").close()
+			settle(ben, ana)
+		}
+		strike()
+		ben.stop()
+		ben.startWith(ben.disk.Boot(), borrowing{ben, ana, wire.Sum([]byte(lost[:wire.BlockSize])), new(atomic.Bool)})
+		connectInTurn(ben, ana)
+		require.Equal(t, brief(tree{"d": "/", "kept": kept + "ben"}), brief(ana.tree()))
 	})
 }

@@ -8,6 +8,7 @@ import (
 
 	"vouch/internal/device/rules/entry"
 	"vouch/internal/device/rules/outbox"
+	"vouch/internal/device/sync/sending"
 )
 
 // A queue that does not move still takes memory, and its saves can still rot.
@@ -48,13 +49,14 @@ func (c *Core) examineResting(e *file) {
 		c.examined = map[*op]time.Time{}
 	}
 	c.examined[o] = time.Now()
+	first, confirming := c.readerOf(o, version, false), c.readerOf(o, version, true)
 	c.spawn(func() {
 		defer version.Close()
-		isRotten := func(block outbox.Block, confirms bool) bool {
-			_, err := c.readerOf(o.folder, version, confirms).Read(c.ctx, block)
+		isRotten := func(block outbox.Block, reader *sending.Reader) bool {
+			_, err := reader.Read(c.ctx, block)
 			return errors.Is(err, outbox.ErrRotten)
 		}
-		if slices.ContainsFunc(blocks, func(block outbox.Block) bool { return isRotten(block, false) && isRotten(block, true) }) {
+		if slices.ContainsFunc(blocks, func(block outbox.Block) bool { return isRotten(block, first) && isRotten(block, confirming) }) {
 			c.locked(func() {
 				if delete(c.examined, o); o.isResting() { // Otherwise it is being offered again just now.
 					c.giveUp(o, damagedUnsent)

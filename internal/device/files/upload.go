@@ -27,8 +27,12 @@ type upload struct {
 	first bool // No earlier op of its file was queued when it began.
 }
 
-func (c *Core) readerOf(f *folder, version *content.Version, confirms bool) *sending.Reader {
-	return &sending.Reader{Folder: f.Id, Version: version, Disk: c.cfg.Disk, Search: c.supply.Search, Confirms: confirms, Within: c.supply.WithoutWaiting, Progress: c.space.NoteSent}
+func (c *Core) readerOf(o *op, version *content.Version, confirms bool) *sending.Reader {
+	e := c.get(o.key())
+	return &sending.Reader{
+		Folder: o.folder.Id, Version: version, Disk: c.cfg.Disk, Search: c.supply.Search, Confirms: confirms, Within: c.supply.WithoutWaiting, Progress: c.space.NoteSent,
+		MayBeLent: o.SendsAgain() || e != nil && e.Saved.GetPartial(),
+	}
 }
 
 // NextUpload waits for blocks to send.
@@ -73,7 +77,7 @@ func (c *Core) takeUpload() *outbox.Upload {
 		o.failures = 1 // Those ahead were all lost, so what it found then still stands.
 	}
 	o.triedAt = time.Now()
-	u := &upload{op: o, core: c, first: isFirst(o), Reader: c.readerOf(o.folder, c.bytesOf(o), o.failures > 0)}
+	u := &upload{op: o, core: c, first: isFirst(o), Reader: c.readerOf(o, c.bytesOf(o), o.failures > 0)}
 	u.TroubleSince = o.troubleSince
 	next.Read, next.Finish, next.Splice = u.Read, u.finish, c.space.Stock.Splicer(o.key().shared(), next)
 	next.Permit = c.permit(func() bool { return c.mayLeave(o) })

@@ -25,6 +25,8 @@ type Reader struct {
 	TroubleSince time.Time // When the disk first refused its bytes, if it has.
 	// Confirms a loss on the disk alone. The servers have said that they lack a block, and are slow to say it again.
 	Confirms bool
+	// MayBeLent says that members may have blocks which the servers lack, so that no other block's search stands for one of these.
+	MayBeLent bool
 	// Within runs each read, under a context of its own.
 	Within   func(ctx context.Context, folder uint64, read func(context.Context) error) error
 	Progress func()
@@ -65,7 +67,9 @@ func (r *Reader) read(ctx context.Context, block outbox.Block) (data []byte, err
 		})
 		return err
 	}
-	r.Search.NoteMissing(block.Hash)
+	if !r.MayBeLent {
+		r.Search.NoteMissing(block.Hash)
+	}
 	if errors.Is(read(), content.ErrUnreadable) && !r.TroubleSince.IsZero() && time.Since(r.TroubleSince) > content.UnreadablePatience {
 		err = sectors.Try(r.Disk, read) // However long a whole disk fails, that is no evidence.
 	}
