@@ -62,6 +62,14 @@ var (
 	nodeEnding = regexp.MustCompile(`-[0-9a-f]{10}\.[0-9a-z]+$`)
 )
 
+// LoginPrefix and then LoginLetters of base 32 name a login to the web app.
+const LoginPrefix, LoginLetters = "web-", 10
+
+var loginPattern = regexp.MustCompile(fmt.Sprintf(`^%s[a-z2-7]{%d}$`, LoginPrefix, LoginLetters))
+
+// IsLogin reports whether a device's name has that form.
+func IsLogin(name string) bool { return loginPattern.MatchString(name) }
+
 // IsNode reports whether a device's name is one that NodeName could give.
 func IsNode(name string) bool { return nodeEnding.MatchString(name) }
 

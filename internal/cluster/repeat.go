@@ -124,7 +124,7 @@ func (a *Admin) repeatAccess(ctx context.Context, all []*wire.Decision, keeper s
 	if err := a.repeatRestrictions(ctx, all, keeper, tell); err != nil {
 		return err
 	}
-	return errors.Join(a.repeatSignIn(ctx, all), a.repeatRemovals(ctx, all, tell))
+	return errors.Join(a.repeatSignIn(ctx, all), a.repeatSharing(ctx, all), a.repeatRemovals(ctx, all, tell))
 }
 
 // repeatRestrictions sends the latest first, so that nothing which was lifted or taken back holds for a moment.

@@ -11,6 +11,7 @@ import (
 	dto "github.com/prometheus/client_model/go"
 
 	"vouch/internal/rpc"
+	"vouch/internal/weblink"
 	"vouch/internal/wire"
 )
 
@@ -146,8 +147,8 @@ func (s *Server) stats(_ context.Context, _ *rpc.Conn, request *wire.GatewayStat
 				Device: c.device.peer.Name, Build: c.hello.Load().GetBuild(), BehindMs: is.behind.Milliseconds(), LackingFiles: is.lacking,
 			}
 		}
-		if c.hello.Load().Extra {
-			if is.behind == 0 { // Its main gateway speaks for the device.
+		if hello := c.hello.Load(); hello.Extra || hello.GetBuild() == weblink.BrowserBuild {
+			if is.behind == 0 && hello.Extra { // Its main gateway speaks for the device.
 				continue
 			}
 		} else if stats.ConnectedDevices++; is.known {

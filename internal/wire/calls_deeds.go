@@ -11,7 +11,7 @@ var (
 	// A gateway records those that were announced only if the connection ends before they are told.
 	GatewayAnnounceDownloads = rpc.NewCall[Downloads, Empty](598, "announce downloads", identity.Device)
 
-	MetaDownloads = rpc.NewCall[Downloads, Empty](595, "meta.downloads", identity.Gateway)
+	MetaDownloads = rpc.NewCall[Downloads, Empty](595, "meta.downloads", metaFolderUser...)
 	MetaDeeds     = rpc.NewCall[DeedsRequest, Deeds](596, "meta.deeds", identity.Admin)
 )
 

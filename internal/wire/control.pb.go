@@ -635,6 +635,7 @@ type Device struct {
 	FormerKey     []byte                 `protobuf:"bytes,163,opt,name=former_key,json=formerKey,proto3" json:"former_key,omitempty"`  // Of a returning one that has yet to use its token. The control group fills this in.
 	Maker         uint64                 `protobuf:"fixed64,164,opt,name=maker,proto3" json:"maker,omitempty"`                         // As in FarmToken.
 	InvitedNs     int64                  `protobuf:"varint,210,opt,name=invited_ns,json=invitedNs,proto3" json:"invited_ns,omitempty"` // When its token was made. The control group fills this in.
+	Browser       *Device_Browser        `protobuf:"bytes,70,opt,name=browser,proto3" json:"browser,omitempty"`                        // Set if it is a login to the web app.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -744,6 +745,13 @@ func (x *Device) GetInvitedNs() int64 {
 		return x.InvitedNs
 	}
 	return 0
+}
+
+func (x *Device) GetBrowser() *Device_Browser {
+	if x != nil {
+		return x.Browser
+	}
+	return nil
 }
 
 type Membership struct {
@@ -3773,6 +3781,58 @@ func (x *Activity) GetFolderName() string {
 	return ""
 }
 
+type Device_Browser struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	ValidNs       int64                  `protobuf:"varint,1,opt,name=valid_ns,json=validNs,proto3" json:"valid_ns,omitempty"` // How long its invitation may go unused.
+	Restored      uint64                 `protobuf:"varint,2,opt,name=restored,proto3" json:"restored,omitempty"`              // As in Grant, when it was invited.
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Device_Browser) Reset() {
+	*x = Device_Browser{}
+	mi := &file_control_proto_msgTypes[48]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Device_Browser) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Device_Browser) ProtoMessage() {}
+
+func (x *Device_Browser) ProtoReflect() protoreflect.Message {
+	mi := &file_control_proto_msgTypes[48]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Device_Browser.ProtoReflect.Descriptor instead.
+func (*Device_Browser) Descriptor() ([]byte, []int) {
+	return file_control_proto_rawDescGZIP(), []int{5, 0}
+}
+
+func (x *Device_Browser) GetValidNs() int64 {
+	if x != nil {
+		return x.ValidNs
+	}
+	return 0
+}
+
+func (x *Device_Browser) GetRestored() uint64 {
+	if x != nil {
+		return x.Restored
+	}
+	return 0
+}
+
 var File_control_proto protoreflect.FileDescriptor
 
 const file_control_proto_rawDesc = "" +
@@ -3820,7 +3880,7 @@ const file_control_proto_rawDesc = "" +
 	"\n" +
 	"recoveries\x18[ \x03(\x04R\n" +
 	"recoveries\x12\x1a\n" +
-	"\buntil_ns\x18\xa0\x01 \x01(\x03R\auntilNs\"\xb3\x02\n" +
+	"\buntil_ns\x18\xa0\x01 \x01(\x03R\auntilNs\"\xa6\x03\n" +
 	"\x06Device\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
 	"\n" +
@@ -3836,7 +3896,11 @@ const file_control_proto_rawDesc = "" +
 	"former_key\x18\xa3\x01 \x01(\fR\tformerKey\x12\x15\n" +
 	"\x05maker\x18\xa4\x01 \x01(\x06R\x05maker\x12\x1e\n" +
 	"\n" +
-	"invited_ns\x18\xd2\x01 \x01(\x03R\tinvitedNs\"\x8b\x01\n" +
+	"invited_ns\x18\xd2\x01 \x01(\x03R\tinvitedNs\x12/\n" +
+	"\abrowser\x18F \x01(\v2\x15.vouch.Device.BrowserR\abrowser\x1a@\n" +
+	"\aBrowser\x12\x19\n" +
+	"\bvalid_ns\x18\x01 \x01(\x03R\avalidNs\x12\x1a\n" +
+	"\brestored\x18\x02 \x01(\x04R\brestored\"\x8b\x01\n" +
 	"\n" +
 	"Membership\x12\x16\n" +
 	"\x06folder\x18\x01 \x01(\tR\x06folder\x12\x16\n" +
@@ -4139,7 +4203,7 @@ func file_control_proto_rawDescGZIP() []byte {
 }
 
 var file_control_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_control_proto_msgTypes = make([]protoimpl.MessageInfo, 49)
+var file_control_proto_msgTypes = make([]protoimpl.MessageInfo, 50)
 var file_control_proto_goTypes = []any{
 	(Permission)(0),            // 0: vouch.Permission
 	(Server_State)(0),          // 1: vouch.Server.State
@@ -4193,69 +4257,71 @@ var file_control_proto_goTypes = []any{
 	(*ActivityRequest)(nil),    // 49: vouch.ActivityRequest
 	(*ActivityReply)(nil),      // 50: vouch.ActivityReply
 	(*Activity)(nil),           // 51: vouch.Activity
-	nil,                        // 52: vouch.ActivityRequest.ClearedNsEntry
-	(*Trust)(nil),              // 53: vouch.Trust
-	(*Restore)(nil),            // 54: vouch.Restore
-	(*Sites)(nil),              // 55: vouch.Sites
-	(*HeldFiles)(nil),          // 56: vouch.HeldFiles
+	(*Device_Browser)(nil),     // 52: vouch.Device.Browser
+	nil,                        // 53: vouch.ActivityRequest.ClearedNsEntry
+	(*Trust)(nil),              // 54: vouch.Trust
+	(*Restore)(nil),            // 55: vouch.Restore
+	(*Sites)(nil),              // 56: vouch.Sites
+	(*HeldFiles)(nil),          // 57: vouch.HeldFiles
 }
 var file_control_proto_depIdxs = []int32{
 	1,  // 0: vouch.Server.state:type_name -> vouch.Server.State
 	4,  // 1: vouch.ClusterMap.servers:type_name -> vouch.Server
 	5,  // 2: vouch.ClusterMap.groups:type_name -> vouch.Group
-	53, // 3: vouch.ClusterMap.trust:type_name -> vouch.Trust
-	54, // 4: vouch.ClusterMap.restore:type_name -> vouch.Restore
+	54, // 3: vouch.ClusterMap.trust:type_name -> vouch.Trust
+	55, // 4: vouch.ClusterMap.restore:type_name -> vouch.Restore
 	7,  // 5: vouch.Grant.folder:type_name -> vouch.Folder
 	0,  // 6: vouch.Grant.permission:type_name -> vouch.Permission
-	0,  // 7: vouch.Membership.permission:type_name -> vouch.Permission
-	4,  // 8: vouch.Change.put_servers:type_name -> vouch.Server
-	9,  // 9: vouch.Change.add_devices:type_name -> vouch.Device
-	10, // 10: vouch.Change.memberships:type_name -> vouch.Membership
-	2,  // 11: vouch.Change.keep:type_name -> vouch.Change.Keep
-	7,  // 12: vouch.ChangeReply.folders:type_name -> vouch.Folder
-	9,  // 13: vouch.AccessReply.device:type_name -> vouch.Device
-	8,  // 14: vouch.AccessReply.grants:type_name -> vouch.Grant
-	18, // 15: vouch.AccessReply.member_counts:type_name -> vouch.MemberCount
-	17, // 16: vouch.AccessReply.restrictions:type_name -> vouch.SignedRestrictions
-	3,  // 17: vouch.Restriction.kind:type_name -> vouch.Restriction.Kind
-	0,  // 18: vouch.Restriction.permission:type_name -> vouch.Permission
-	15, // 19: vouch.Restrictions.all:type_name -> vouch.Restriction
-	17, // 20: vouch.SignedRestrictions.earlier:type_name -> vouch.SignedRestrictions
-	6,  // 21: vouch.WatchReply.map:type_name -> vouch.ClusterMap
-	22, // 22: vouch.WatchReply.gateways:type_name -> vouch.SignedList
-	55, // 23: vouch.WatchReply.sites:type_name -> vouch.Sites
-	21, // 24: vouch.WatchReply.regrants:type_name -> vouch.Regrants
-	6,  // 25: vouch.CertificateReply.map:type_name -> vouch.ClusterMap
-	25, // 26: vouch.IncidentReport.incidents:type_name -> vouch.Incident
-	6,  // 27: vouch.LocateReply.map:type_name -> vouch.ClusterMap
-	9,  // 28: vouch.DeviceList.devices:type_name -> vouch.Device
-	33, // 29: vouch.DeviceList.records:type_name -> vouch.DeviceRecord
-	55, // 30: vouch.DeviceList.sites:type_name -> vouch.Sites
-	47, // 31: vouch.DeviceRecord.sighting:type_name -> vouch.Sighting
-	42, // 32: vouch.DeviceRecord.health:type_name -> vouch.DeviceHealth
-	45, // 33: vouch.DeviceRecord.mass_change:type_name -> vouch.MassChange
-	56, // 34: vouch.DeviceRecord.held:type_name -> vouch.HeldFiles
-	7,  // 35: vouch.FolderList.folders:type_name -> vouch.Folder
-	10, // 36: vouch.MemberList.members:type_name -> vouch.Membership
-	25, // 37: vouch.IncidentList.incidents:type_name -> vouch.Incident
-	38, // 38: vouch.AuditList.entries:type_name -> vouch.AuditEntry
-	41, // 39: vouch.Overview.totals:type_name -> vouch.Totals
-	42, // 40: vouch.Overview.damaged:type_name -> vouch.DeviceHealth
-	43, // 41: vouch.Overview.alarms:type_name -> vouch.Alarms
-	42, // 42: vouch.Alarms.lost:type_name -> vouch.DeviceHealth
-	45, // 43: vouch.Alarms.mass_changes:type_name -> vouch.MassChange
-	44, // 44: vouch.Alarms.rollback:type_name -> vouch.Rollback
-	56, // 45: vouch.Alarms.held:type_name -> vouch.HeldFiles
-	51, // 46: vouch.MassChange.folders:type_name -> vouch.Activity
-	45, // 47: vouch.MassChanges.devices:type_name -> vouch.MassChange
-	47, // 48: vouch.Sightings.sightings:type_name -> vouch.Sighting
-	52, // 49: vouch.ActivityRequest.cleared_ns:type_name -> vouch.ActivityRequest.ClearedNsEntry
-	51, // 50: vouch.ActivityReply.devices:type_name -> vouch.Activity
-	51, // [51:51] is the sub-list for method output_type
-	51, // [51:51] is the sub-list for method input_type
-	51, // [51:51] is the sub-list for extension type_name
-	51, // [51:51] is the sub-list for extension extendee
-	0,  // [0:51] is the sub-list for field type_name
+	52, // 7: vouch.Device.browser:type_name -> vouch.Device.Browser
+	0,  // 8: vouch.Membership.permission:type_name -> vouch.Permission
+	4,  // 9: vouch.Change.put_servers:type_name -> vouch.Server
+	9,  // 10: vouch.Change.add_devices:type_name -> vouch.Device
+	10, // 11: vouch.Change.memberships:type_name -> vouch.Membership
+	2,  // 12: vouch.Change.keep:type_name -> vouch.Change.Keep
+	7,  // 13: vouch.ChangeReply.folders:type_name -> vouch.Folder
+	9,  // 14: vouch.AccessReply.device:type_name -> vouch.Device
+	8,  // 15: vouch.AccessReply.grants:type_name -> vouch.Grant
+	18, // 16: vouch.AccessReply.member_counts:type_name -> vouch.MemberCount
+	17, // 17: vouch.AccessReply.restrictions:type_name -> vouch.SignedRestrictions
+	3,  // 18: vouch.Restriction.kind:type_name -> vouch.Restriction.Kind
+	0,  // 19: vouch.Restriction.permission:type_name -> vouch.Permission
+	15, // 20: vouch.Restrictions.all:type_name -> vouch.Restriction
+	17, // 21: vouch.SignedRestrictions.earlier:type_name -> vouch.SignedRestrictions
+	6,  // 22: vouch.WatchReply.map:type_name -> vouch.ClusterMap
+	22, // 23: vouch.WatchReply.gateways:type_name -> vouch.SignedList
+	56, // 24: vouch.WatchReply.sites:type_name -> vouch.Sites
+	21, // 25: vouch.WatchReply.regrants:type_name -> vouch.Regrants
+	6,  // 26: vouch.CertificateReply.map:type_name -> vouch.ClusterMap
+	25, // 27: vouch.IncidentReport.incidents:type_name -> vouch.Incident
+	6,  // 28: vouch.LocateReply.map:type_name -> vouch.ClusterMap
+	9,  // 29: vouch.DeviceList.devices:type_name -> vouch.Device
+	33, // 30: vouch.DeviceList.records:type_name -> vouch.DeviceRecord
+	56, // 31: vouch.DeviceList.sites:type_name -> vouch.Sites
+	47, // 32: vouch.DeviceRecord.sighting:type_name -> vouch.Sighting
+	42, // 33: vouch.DeviceRecord.health:type_name -> vouch.DeviceHealth
+	45, // 34: vouch.DeviceRecord.mass_change:type_name -> vouch.MassChange
+	57, // 35: vouch.DeviceRecord.held:type_name -> vouch.HeldFiles
+	7,  // 36: vouch.FolderList.folders:type_name -> vouch.Folder
+	10, // 37: vouch.MemberList.members:type_name -> vouch.Membership
+	25, // 38: vouch.IncidentList.incidents:type_name -> vouch.Incident
+	38, // 39: vouch.AuditList.entries:type_name -> vouch.AuditEntry
+	41, // 40: vouch.Overview.totals:type_name -> vouch.Totals
+	42, // 41: vouch.Overview.damaged:type_name -> vouch.DeviceHealth
+	43, // 42: vouch.Overview.alarms:type_name -> vouch.Alarms
+	42, // 43: vouch.Alarms.lost:type_name -> vouch.DeviceHealth
+	45, // 44: vouch.Alarms.mass_changes:type_name -> vouch.MassChange
+	44, // 45: vouch.Alarms.rollback:type_name -> vouch.Rollback
+	57, // 46: vouch.Alarms.held:type_name -> vouch.HeldFiles
+	51, // 47: vouch.MassChange.folders:type_name -> vouch.Activity
+	45, // 48: vouch.MassChanges.devices:type_name -> vouch.MassChange
+	47, // 49: vouch.Sightings.sightings:type_name -> vouch.Sighting
+	53, // 50: vouch.ActivityRequest.cleared_ns:type_name -> vouch.ActivityRequest.ClearedNsEntry
+	51, // 51: vouch.ActivityReply.devices:type_name -> vouch.Activity
+	52, // [52:52] is the sub-list for method output_type
+	52, // [52:52] is the sub-list for method input_type
+	52, // [52:52] is the sub-list for extension type_name
+	52, // [52:52] is the sub-list for extension extendee
+	0,  // [0:52] is the sub-list for field type_name
 }
 
 func init() { file_control_proto_init() }
@@ -4274,7 +4340,7 @@ func file_control_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_control_proto_rawDesc), len(file_control_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   49,
+			NumMessages:   50,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

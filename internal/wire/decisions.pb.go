@@ -23,7 +23,7 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-// Decision is one entry in the control group's log of them. It is a restriction, an order, a wipe, a removal or the settings of sign-in.
+// Decision is one entry in the control group's log of them. It is a restriction, an order, a wipe, a removal, a folder's policy on links or the settings of sign-in.
 type Decision struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	TimeNs        int64                  `protobuf:"varint,1,opt,name=time_ns,json=timeNs,proto3" json:"time_ns,omitempty"`
@@ -31,6 +31,7 @@ type Decision struct {
 	Order         *Order                 `protobuf:"bytes,3,opt,name=order,proto3" json:"order,omitempty"`
 	Wipe          *Wipe                  `protobuf:"bytes,4,opt,name=wipe,proto3" json:"wipe,omitempty"`
 	SignIn        *SignIn                `protobuf:"bytes,180,opt,name=sign_in,json=signIn,proto3" json:"sign_in,omitempty"`
+	Sharing       *Sharing               `protobuf:"bytes,70,opt,name=sharing,proto3" json:"sharing,omitempty"`
 	RemovedAdmin  []byte                 `protobuf:"bytes,5,opt,name=removed_admin,json=removedAdmin,proto3" json:"removed_admin,omitempty"` // Their key.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -97,6 +98,13 @@ func (x *Decision) GetWipe() *Wipe {
 func (x *Decision) GetSignIn() *SignIn {
 	if x != nil {
 		return x.SignIn
+	}
+	return nil
+}
+
+func (x *Decision) GetSharing() *Sharing {
+	if x != nil {
+		return x.Sharing
 	}
 	return nil
 }
@@ -553,14 +561,15 @@ var File_decisions_proto protoreflect.FileDescriptor
 
 const file_decisions_proto_rawDesc = "" +
 	"\n" +
-	"\x0fdecisions.proto\x12\x05vouch\x1a\rcontrol.proto\x1a\ffolder.proto\x1a\vmodel.proto\x1a\fsignin.proto\x1a\n" +
-	"wipe.proto\"\xec\x01\n" +
+	"\x0fdecisions.proto\x12\x05vouch\x1a\rcontrol.proto\x1a\ffolder.proto\x1a\vmodel.proto\x1a\fsignin.proto\x1a\tweb.proto\x1a\n" +
+	"wipe.proto\"\x96\x02\n" +
 	"\bDecision\x12\x17\n" +
 	"\atime_ns\x18\x01 \x01(\x03R\x06timeNs\x124\n" +
 	"\vrestriction\x18\x02 \x01(\v2\x12.vouch.RestrictionR\vrestriction\x12\"\n" +
 	"\x05order\x18\x03 \x01(\v2\f.vouch.OrderR\x05order\x12\x1f\n" +
 	"\x04wipe\x18\x04 \x01(\v2\v.vouch.WipeR\x04wipe\x12'\n" +
-	"\asign_in\x18\xb4\x01 \x01(\v2\r.vouch.SignInR\x06signIn\x12#\n" +
+	"\asign_in\x18\xb4\x01 \x01(\v2\r.vouch.SignInR\x06signIn\x12(\n" +
+	"\asharing\x18F \x01(\v2\x0e.vouch.SharingR\asharing\x12#\n" +
 	"\rremoved_admin\x18\x05 \x01(\fR\fremovedAdmin\"\x86\x04\n" +
 	"\x05Order\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12%\n" +
@@ -627,32 +636,34 @@ var file_decisions_proto_goTypes = []any{
 	(*Restriction)(nil),      // 6: vouch.Restriction
 	(*Wipe)(nil),             // 7: vouch.Wipe
 	(*SignIn)(nil),           // 8: vouch.SignIn
-	(*Folder)(nil),           // 9: vouch.Folder
-	(*Cursor)(nil),           // 10: vouch.Cursor
-	(*Fork)(nil),             // 11: vouch.Fork
-	(*RewindRequest)(nil),    // 12: vouch.RewindRequest
-	(*Purge)(nil),            // 13: vouch.Purge
-	(*Revision)(nil),         // 14: vouch.Revision
+	(*Sharing)(nil),          // 9: vouch.Sharing
+	(*Folder)(nil),           // 10: vouch.Folder
+	(*Cursor)(nil),           // 11: vouch.Cursor
+	(*Fork)(nil),             // 12: vouch.Fork
+	(*RewindRequest)(nil),    // 13: vouch.RewindRequest
+	(*Purge)(nil),            // 14: vouch.Purge
+	(*Revision)(nil),         // 15: vouch.Revision
 }
 var file_decisions_proto_depIdxs = []int32{
 	6,  // 0: vouch.Decision.restriction:type_name -> vouch.Restriction
 	1,  // 1: vouch.Decision.order:type_name -> vouch.Order
 	7,  // 2: vouch.Decision.wipe:type_name -> vouch.Wipe
 	8,  // 3: vouch.Decision.sign_in:type_name -> vouch.SignIn
-	9,  // 4: vouch.Order.folder:type_name -> vouch.Folder
-	10, // 5: vouch.Order.end:type_name -> vouch.Cursor
-	11, // 6: vouch.Order.forks:type_name -> vouch.Fork
-	12, // 7: vouch.Order.rewind:type_name -> vouch.RewindRequest
-	13, // 8: vouch.Order.purges:type_name -> vouch.Purge
-	2,  // 9: vouch.Order.copies:type_name -> vouch.Copy
-	14, // 10: vouch.Copy.revision:type_name -> vouch.Revision
-	0,  // 11: vouch.Decisions.all:type_name -> vouch.Decision
-	5,  // 12: vouch.Keeping.others:type_name -> vouch.Keeping
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	9,  // 4: vouch.Decision.sharing:type_name -> vouch.Sharing
+	10, // 5: vouch.Order.folder:type_name -> vouch.Folder
+	11, // 6: vouch.Order.end:type_name -> vouch.Cursor
+	12, // 7: vouch.Order.forks:type_name -> vouch.Fork
+	13, // 8: vouch.Order.rewind:type_name -> vouch.RewindRequest
+	14, // 9: vouch.Order.purges:type_name -> vouch.Purge
+	2,  // 10: vouch.Order.copies:type_name -> vouch.Copy
+	15, // 11: vouch.Copy.revision:type_name -> vouch.Revision
+	0,  // 12: vouch.Decisions.all:type_name -> vouch.Decision
+	5,  // 13: vouch.Keeping.others:type_name -> vouch.Keeping
+	14, // [14:14] is the sub-list for method output_type
+	14, // [14:14] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_decisions_proto_init() }
@@ -664,6 +675,7 @@ func file_decisions_proto_init() {
 	file_folder_proto_init()
 	file_model_proto_init()
 	file_signin_proto_init()
+	file_web_proto_init()
 	file_wipe_proto_init()
 	file_decisions_proto_msgTypes[5].OneofWrappers = []any{}
 	type x struct{}

@@ -31,6 +31,7 @@ func (m *Decision) CloneVT() *Decision {
 	r.Order = m.Order.CloneVT()
 	r.Wipe = m.Wipe.CloneVT()
 	r.SignIn = m.SignIn.CloneVT()
+	r.Sharing = m.Sharing.CloneVT()
 	if rhs := m.RemovedAdmin; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -235,6 +236,9 @@ func (this *Decision) EqualVT(that *Decision) bool {
 		return false
 	}
 	if string(this.RemovedAdmin) != string(that.RemovedAdmin) {
+		return false
+	}
+	if !this.Sharing.EqualVT(that.Sharing) {
 		return false
 	}
 	if !this.SignIn.EqualVT(that.SignIn) {
@@ -549,6 +553,18 @@ func (m *Decision) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0xb
 		i--
 		dAtA[i] = 0xa2
+	}
+	if m.Sharing != nil {
+		size, err := m.Sharing.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb2
 	}
 	if len(m.RemovedAdmin) > 0 {
 		i -= len(m.RemovedAdmin)
@@ -1051,6 +1067,10 @@ func (m *Decision) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.Sharing != nil {
+		l = m.Sharing.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	if m.SignIn != nil {
 		l = m.SignIn.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -1421,6 +1441,42 @@ func (m *Decision) UnmarshalVT(dAtA []byte) error {
 			m.RemovedAdmin = append(m.RemovedAdmin[:0], dAtA[iNdEx:postIndex]...)
 			if m.RemovedAdmin == nil {
 				m.RemovedAdmin = []byte{}
+			}
+			iNdEx = postIndex
+		case 70:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Sharing", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Sharing == nil {
+				m.Sharing = &Sharing{}
+			}
+			if err := m.Sharing.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
 			}
 			iNdEx = postIndex
 		case 180:
@@ -2809,6 +2865,42 @@ func (m *Decision) UnmarshalVTUnsafe(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.RemovedAdmin = dAtA[iNdEx:postIndex]
+			iNdEx = postIndex
+		case 70:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Sharing", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Sharing == nil {
+				m.Sharing = &Sharing{}
+			}
+			if err := m.Sharing.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
 			iNdEx = postIndex
 		case 180:
 			if wireType != 2 {

@@ -1074,6 +1074,7 @@ type FindRequest struct {
 	Folder        uint64                 `protobuf:"varint,1,opt,name=folder,proto3" json:"folder,omitempty"`
 	Text          string                 `protobuf:"bytes,2,opt,name=text,proto3" json:"text,omitempty"` // Part of a name, with any part of the path before it.
 	Page          []byte                 `protobuf:"bytes,3,opt,name=page,proto3" json:"page,omitempty"`
+	LastNames     bool                   `protobuf:"varint,70,opt,name=last_names,json=lastNames,proto3" json:"last_names,omitempty"` // Not the names that files had earlier, which takes reading the whole log.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1127,6 +1128,13 @@ func (x *FindRequest) GetPage() []byte {
 		return x.Page
 	}
 	return nil
+}
+
+func (x *FindRequest) GetLastNames() bool {
+	if x != nil {
+		return x.LastNames
+	}
+	return false
 }
 
 type FindReply struct {
@@ -1292,11 +1300,13 @@ const file_folder_proto_rawDesc = "" +
 	"\x03ops\x18\x03 \x03(\v2\t.vouch.OpR\x03ops\x12\x12\n" +
 	"\x04left\x18\x04 \x01(\tR\x04left\x12\x18\n" +
 	"\atainted\x18\x05 \x01(\bR\atainted\x12\x17\n" +
-	"\x06spared\x18\x96\x01 \x01(\x06R\x06spared\"M\n" +
+	"\x06spared\x18\x96\x01 \x01(\x06R\x06spared\"l\n" +
 	"\vFindRequest\x12\x16\n" +
 	"\x06folder\x18\x01 \x01(\x04R\x06folder\x12\x12\n" +
 	"\x04text\x18\x02 \x01(\tR\x04text\x12\x12\n" +
-	"\x04page\x18\x03 \x01(\fR\x04page\"m\n" +
+	"\x04page\x18\x03 \x01(\fR\x04page\x12\x1d\n" +
+	"\n" +
+	"last_names\x18F \x01(\bR\tlastNames\"m\n" +
 	"\tFindReply\x12-\n" +
 	"\trevisions\x18\x01 \x03(\v2\x0f.vouch.RevisionR\trevisions\x12\x14\n" +
 	"\x05paths\x18\x02 \x03(\fR\x05paths\x12\x1b\n" +

@@ -437,6 +437,7 @@ func (m *FindRequest) CloneVT() *FindRequest {
 	r := new(FindRequest)
 	r.Folder = m.Folder
 	r.Text = m.Text
+	r.LastNames = m.LastNames
 	if rhs := m.Page; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -1115,6 +1116,9 @@ func (this *FindRequest) EqualVT(that *FindRequest) bool {
 		return false
 	}
 	if string(this.Page) != string(that.Page) {
+		return false
+	}
+	if this.LastNames != that.LastNames {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2233,6 +2237,18 @@ func (m *FindRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LastNames {
+		i--
+		if m.LastNames {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb0
+	}
 	if len(m.Page) > 0 {
 		i -= len(m.Page)
 		copy(dAtA[i:], m.Page)
@@ -2739,6 +2755,9 @@ func (m *FindRequest) SizeVT() (n int) {
 	l = len(m.Page)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.LastNames {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5635,6 +5654,26 @@ func (m *FindRequest) UnmarshalVT(dAtA []byte) error {
 				m.Page = []byte{}
 			}
 			iNdEx = postIndex
+		case 70:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastNames", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.LastNames = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8666,6 +8705,26 @@ func (m *FindRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Page = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
+		case 70:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastNames", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.LastNames = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -40,6 +40,7 @@ type ShardCommand struct {
 	Reign          uint64                 `protobuf:"fixed64,20,opt,name=reign,proto3" json:"reign,omitempty"`                         // As in HistoryMark.
 	Usage          *UsageCommand          `protobuf:"bytes,40,opt,name=usage,proto3" json:"usage,omitempty"`
 	Lock           *LockRequest           `protobuf:"bytes,60,opt,name=lock,proto3" json:"lock,omitempty"`
+	ListDoubts     uint64                 `protobuf:"varint,70,opt,name=list_doubts,json=listDoubts,proto3" json:"list_doubts,omitempty"` // In this folder.
 	Brake          *BrakeRequest          `protobuf:"bytes,80,opt,name=brake,proto3" json:"brake,omitempty"`
 	Era            uint64                 `protobuf:"varint,90,opt,name=era,proto3" json:"era,omitempty"`                                         // That of the group's log. Each recovery begins a later one.
 	EraEndsLocks   bool                   `protobuf:"varint,91,opt,name=era_ends_locks,json=eraEndsLocks,proto3" json:"era_ends_locks,omitempty"` // Set with every era, but for the first logs of format 5.
@@ -169,6 +170,13 @@ func (x *ShardCommand) GetLock() *LockRequest {
 		return x.Lock
 	}
 	return nil
+}
+
+func (x *ShardCommand) GetListDoubts() uint64 {
+	if x != nil {
+		return x.ListDoubts
+	}
+	return 0
 }
 
 func (x *ShardCommand) GetBrake() *BrakeRequest {
@@ -1036,6 +1044,7 @@ type ControlCommand struct {
 	Access        *AccessChange          `protobuf:"bytes,160,opt,name=access,proto3" json:"access,omitempty"`
 	SignIn        *SignInChange          `protobuf:"bytes,180,opt,name=sign_in,json=signIn,proto3" json:"sign_in,omitempty"`
 	Lapse         *Lapse                 `protobuf:"bytes,161,opt,name=lapse,proto3" json:"lapse,omitempty"`
+	Web           *WebChange             `protobuf:"bytes,70,opt,name=web,proto3" json:"web,omitempty"`
 	Trust         *TrustChange           `protobuf:"bytes,60,opt,name=trust,proto3" json:"trust,omitempty"`
 	Caller        *Subject               `protobuf:"bytes,61,opt,name=caller,proto3" json:"caller,omitempty"` // Set for an administrator's commands, and for changes of trust.
 	unknownFields protoimpl.UnknownFields
@@ -1250,6 +1259,13 @@ func (x *ControlCommand) GetSignIn() *SignInChange {
 func (x *ControlCommand) GetLapse() *Lapse {
 	if x != nil {
 		return x.Lapse
+	}
+	return nil
+}
+
+func (x *ControlCommand) GetWeb() *WebChange {
+	if x != nil {
+		return x.Web
 	}
 	return nil
 }
@@ -1486,8 +1502,8 @@ var File_metastate_proto protoreflect.FileDescriptor
 const file_metastate_proto_rawDesc = "" +
 	"\n" +
 	"\x0fmetastate.proto\x12\x05vouch\x1a\vmodel.proto\x1a\vbrake.proto\x1a\n" +
-	"held.proto\x1a\vlocks.proto\x1a\rcontrol.proto\x1a\x0fdecisions.proto\x1a\ffolder.proto\x1a\fpeople.proto\x1a\fsignin.proto\x1a\vpurge.proto\x1a\vshard.proto\x1a\vsites.proto\x1a\vtrust.proto\x1a\vusage.proto\x1a\n" +
-	"wipe.proto\x1a\vdeeds.proto\"\xae\x05\n" +
+	"held.proto\x1a\vlocks.proto\x1a\rcontrol.proto\x1a\x0fdecisions.proto\x1a\ffolder.proto\x1a\fpeople.proto\x1a\fsignin.proto\x1a\vpurge.proto\x1a\vshard.proto\x1a\vsites.proto\x1a\vtrust.proto\x1a\vusage.proto\x1a\tweb.proto\x1a\n" +
+	"wipe.proto\x1a\vdeeds.proto\"\xcf\x05\n" +
 	"\fShardCommand\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x17\n" +
 	"\atime_ns\x18\x02 \x01(\x03R\x06timeNs\x12,\n" +
@@ -1506,7 +1522,9 @@ const file_metastate_proto_rawDesc = "" +
 	" \x01(\x03R\trunningNs\x12\x14\n" +
 	"\x05reign\x18\x14 \x01(\x06R\x05reign\x12)\n" +
 	"\x05usage\x18( \x01(\v2\x13.vouch.UsageCommandR\x05usage\x12&\n" +
-	"\x04lock\x18< \x01(\v2\x12.vouch.LockRequestR\x04lock\x12)\n" +
+	"\x04lock\x18< \x01(\v2\x12.vouch.LockRequestR\x04lock\x12\x1f\n" +
+	"\vlist_doubts\x18F \x01(\x04R\n" +
+	"listDoubts\x12)\n" +
 	"\x05brake\x18P \x01(\v2\x13.vouch.BrakeRequestR\x05brake\x12\x10\n" +
 	"\x03era\x18Z \x01(\x04R\x03era\x12$\n" +
 	"\x0eera_ends_locks\x18[ \x01(\bR\feraEndsLocks\x12)\n" +
@@ -1591,7 +1609,7 @@ const file_metastate_proto_rawDesc = "" +
 	"\x05basis\x18\x06 \x01(\fR\x05basis\x12#\n" +
 	"\x03had\x18\a \x01(\v2\x11.vouch.AttributesR\x03had\x12\x18\n" +
 	"\adropped\x18( \x01(\bR\adropped\x12$\n" +
-	"\rweighed_doubt\x18\xaa\x01 \x01(\bR\fweighedDoubt\"\xde\b\n" +
+	"\rweighed_doubt\x18\xaa\x01 \x01(\bR\fweighedDoubt\"\x82\t\n" +
 	"\x0eControlCommand\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x17\n" +
 	"\atime_ns\x18\x02 \x01(\x03R\x06timeNs\x12\x14\n" +
@@ -1619,7 +1637,8 @@ const file_metastate_proto_rawDesc = "" +
 	"\x05sites\x18\xc8\x01 \x01(\v2\x11.vouch.SiteChangeR\x05sites\x12,\n" +
 	"\x06access\x18\xa0\x01 \x01(\v2\x13.vouch.AccessChangeR\x06access\x12-\n" +
 	"\asign_in\x18\xb4\x01 \x01(\v2\x13.vouch.SignInChangeR\x06signIn\x12#\n" +
-	"\x05lapse\x18\xa1\x01 \x01(\v2\f.vouch.LapseR\x05lapse\x12(\n" +
+	"\x05lapse\x18\xa1\x01 \x01(\v2\f.vouch.LapseR\x05lapse\x12\"\n" +
+	"\x03web\x18F \x01(\v2\x10.vouch.WebChangeR\x03web\x12(\n" +
 	"\x05trust\x18< \x01(\v2\x12.vouch.TrustChangeR\x05trust\x12&\n" +
 	"\x06caller\x18= \x01(\v2\x0e.vouch.SubjectR\x06caller\"Y\n" +
 	"\bRecovery\x12\x10\n" +
@@ -1702,9 +1721,10 @@ var file_metastate_proto_goTypes = []any{
 	(*AccessChange)(nil),       // 45: vouch.AccessChange
 	(*SignInChange)(nil),       // 46: vouch.SignInChange
 	(*Lapse)(nil),              // 47: vouch.Lapse
-	(*TrustChange)(nil),        // 48: vouch.TrustChange
-	(*Subject)(nil),            // 49: vouch.Subject
-	(*Totals)(nil),             // 50: vouch.Totals
+	(*WebChange)(nil),          // 48: vouch.WebChange
+	(*TrustChange)(nil),        // 49: vouch.TrustChange
+	(*Subject)(nil),            // 50: vouch.Subject
+	(*Totals)(nil),             // 51: vouch.Totals
 }
 var file_metastate_proto_depIdxs = []int32{
 	13, // 0: vouch.ShardCommand.commits:type_name -> vouch.ShardCommit
@@ -1748,15 +1768,16 @@ var file_metastate_proto_depIdxs = []int32{
 	45, // 38: vouch.ControlCommand.access:type_name -> vouch.AccessChange
 	46, // 39: vouch.ControlCommand.sign_in:type_name -> vouch.SignInChange
 	47, // 40: vouch.ControlCommand.lapse:type_name -> vouch.Lapse
-	48, // 41: vouch.ControlCommand.trust:type_name -> vouch.TrustChange
-	49, // 42: vouch.ControlCommand.caller:type_name -> vouch.Subject
-	29, // 43: vouch.Recovery.map:type_name -> vouch.ClusterMap
-	50, // 44: vouch.ControlState.totals:type_name -> vouch.Totals
-	45, // [45:45] is the sub-list for method output_type
-	45, // [45:45] is the sub-list for method input_type
-	45, // [45:45] is the sub-list for extension type_name
-	45, // [45:45] is the sub-list for extension extendee
-	0,  // [0:45] is the sub-list for field type_name
+	48, // 41: vouch.ControlCommand.web:type_name -> vouch.WebChange
+	49, // 42: vouch.ControlCommand.trust:type_name -> vouch.TrustChange
+	50, // 43: vouch.ControlCommand.caller:type_name -> vouch.Subject
+	29, // 44: vouch.Recovery.map:type_name -> vouch.ClusterMap
+	51, // 45: vouch.ControlState.totals:type_name -> vouch.Totals
+	46, // [46:46] is the sub-list for method output_type
+	46, // [46:46] is the sub-list for method input_type
+	46, // [46:46] is the sub-list for extension type_name
+	46, // [46:46] is the sub-list for extension extendee
+	0,  // [0:46] is the sub-list for field type_name
 }
 
 func init() { file_metastate_proto_init() }
@@ -1778,6 +1799,7 @@ func file_metastate_proto_init() {
 	file_sites_proto_init()
 	file_trust_proto_init()
 	file_usage_proto_init()
+	file_web_proto_init()
 	file_wipe_proto_init()
 	file_deeds_proto_init()
 	file_metastate_proto_msgTypes[12].OneofWrappers = []any{}

@@ -38,6 +38,7 @@ func (m *ShardCommand) CloneVT() *ShardCommand {
 	r.Reign = m.Reign
 	r.Usage = m.Usage.CloneVT()
 	r.Lock = m.Lock.CloneVT()
+	r.ListDoubts = m.ListDoubts
 	r.Brake = m.Brake.CloneVT()
 	r.Era = m.Era
 	r.EraEndsLocks = m.EraEndsLocks
@@ -346,6 +347,7 @@ func (m *ControlCommand) CloneVT() *ControlCommand {
 	r.Access = m.Access.CloneVT()
 	r.SignIn = m.SignIn.CloneVT()
 	r.Lapse = m.Lapse.CloneVT()
+	r.Web = m.Web.CloneVT()
 	r.Trust = m.Trust.CloneVT()
 	r.Caller = m.Caller.CloneVT()
 	if rhs := m.Answered; rhs != nil {
@@ -468,6 +470,9 @@ func (this *ShardCommand) EqualVT(that *ShardCommand) bool {
 		return false
 	}
 	if !this.Lock.EqualVT(that.Lock) {
+		return false
+	}
+	if this.ListDoubts != that.ListDoubts {
 		return false
 	}
 	if !this.Brake.EqualVT(that.Brake) {
@@ -936,6 +941,9 @@ func (this *ControlCommand) EqualVT(that *ControlCommand) bool {
 	if !this.Caller.EqualVT(that.Caller) {
 		return false
 	}
+	if !this.Web.EqualVT(that.Web) {
+		return false
+	}
 	if !this.Reimpose.EqualVT(that.Reimpose) {
 		return false
 	}
@@ -1151,6 +1159,13 @@ func (m *ShardCommand) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x5
 		i--
 		dAtA[i] = 0x82
+	}
+	if m.ListDoubts != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ListDoubts))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb0
 	}
 	if m.Lock != nil {
 		size, err := m.Lock.MarshalToSizedBufferVT(dAtA[:i])
@@ -2226,6 +2241,18 @@ func (m *ControlCommand) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xd2
 	}
+	if m.Web != nil {
+		size, err := m.Web.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb2
+	}
 	if m.Caller != nil {
 		size, err := m.Caller.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -2594,6 +2621,9 @@ func (m *ShardCommand) SizeVT() (n int) {
 	if m.Lock != nil {
 		l = m.Lock.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.ListDoubts != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ListDoubts))
 	}
 	if m.Brake != nil {
 		l = m.Brake.SizeVT()
@@ -2999,6 +3029,10 @@ func (m *ControlCommand) SizeVT() (n int) {
 	}
 	if m.Caller != nil {
 		l = m.Caller.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Web != nil {
+		l = m.Web.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.Reimpose != nil {
@@ -3448,6 +3482,25 @@ func (m *ShardCommand) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 70:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ListDoubts", wireType)
+			}
+			m.ListDoubts = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ListDoubts |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 80:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Brake", wireType)
@@ -6180,6 +6233,42 @@ func (m *ControlCommand) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 70:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Web", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Web == nil {
+				m.Web = &WebChange{}
+			}
+			if err := m.Web.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		case 90:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Reimpose", wireType)
@@ -7375,6 +7464,25 @@ func (m *ShardCommand) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 70:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ListDoubts", wireType)
+			}
+			m.ListDoubts = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ListDoubts |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 80:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Brake", wireType)
@@ -10111,6 +10219,42 @@ func (m *ControlCommand) UnmarshalVTUnsafe(dAtA []byte) error {
 				m.Caller = &Subject{}
 			}
 			if err := m.Caller.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 70:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Web", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Web == nil {
+				m.Web = &WebChange{}
+			}
+			if err := m.Web.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex

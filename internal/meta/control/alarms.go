@@ -50,7 +50,7 @@ func (m *machine) recordMassChanges(found []*wire.MassChange) {
 
 // clear keeps the device's list of incidents. Only what comes after it counts towards a new alarm.
 func (e *edit) clear(name string) (string, error) {
-	forgotten := e.command.Format >= formats.People && access.IsNode(name) // Its stop by the brake outlasts it.
+	forgotten := e.command.Format >= formats.People && access.IsNode(name) || e.command.Format >= formats.Web && access.IsLogin(name) // Its stop by the brake outlasts it.
 	if told := loadRollback(e.tx); loadDevice(e.tx, name) == nil && !forgotten && (!told.GetByServer() || told.Device != name) {
 		return "", rpc.Errorf(rpc.NotFound, "there is no device %q", name)
 	}
@@ -129,9 +129,7 @@ func Overview(r kv.Reader, now time.Time) (_ *wire.Overview, err error) {
 	listFrozen(r, alarms)
 	listHolding(r, alarms)
 	alarms.UnkeptSinceNs = unkeptSince(r, now)
-	if rollback := loadRollback(r); rollback != nil && !rollback.Cleared && current(rollback.TimeNs, now.UnixNano()) {
-		alarms.Rollback = rollback
-	}
+	alarms.Rollback = standingRollback(r, now.UnixNano())
 
 	kv.Scan(r, kv.Table(massChangeTag), kv.Table(massChangeTag).End(), func(key, value []byte) bool {
 		if m := kv.Decode[wire.MassChange](key, value); len(m.Folders) > 0 && current(m.TimeNs, now.UnixNano()) {

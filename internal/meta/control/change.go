@@ -32,12 +32,13 @@ type edit struct {
 	reimposing *wire.Restriction
 	hearsay    bool // That is hearsay.
 	regrants   regrants
+	narrowed   map[uint64]bool // The folders that somebody may have lost.
 	writes     []func()
 	actions    []string
 }
 
 func (m *machine) newEdit() *edit {
-	return &edit{machine: m, folders: map[string]*wire.Folder{}, devices: map[string]*wire.Device{}, drawn: map[uint64]bool{}, told: map[uint64]bool{}, regrants: newRegrants()}
+	return &edit{machine: m, folders: map[string]*wire.Folder{}, devices: map[string]*wire.Device{}, drawn: map[uint64]bool{}, told: map[uint64]bool{}, regrants: newRegrants(), narrowed: map[uint64]bool{}}
 }
 
 func (m *machine) change(change *wire.Change) error {
@@ -238,6 +239,9 @@ func (e *edit) addDevice(added *wire.Device) (string, error) {
 	if e.command.Format >= formats.Leavers {
 		added.InvitedNs = e.command.TimeNs
 	}
+	if e.command.Format >= formats.Web {
+		added.Browser = nil
+	}
 	if returns {
 		added.FormerKey = e.command.Change.ProvenKeys[0]
 	}
@@ -256,7 +260,8 @@ func (e *edit) revoke(name string) (string, error) {
 	if old == nil {
 		return "", rpc.Errorf(rpc.NotFound, "there is no device %q", name)
 	}
-	e.replaceDevice(old, &wire.Device{Name: name, PublicKey: old.PublicKey, FormerKey: old.FormerKey, Revoked: true, UserId: old.UserId, FarmToken: old.FarmToken})
+	e.replaceDevice(old, &wire.Device{Name: name, PublicKey: old.PublicKey, FormerKey: old.FormerKey, Revoked: true, UserId: old.UserId, FarmToken: old.FarmToken, Browser: old.Browser})
+	e.later(func() { e.endLinks(name) })
 	return "revoke device " + name, nil
 }
 

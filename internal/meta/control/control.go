@@ -17,7 +17,12 @@
 //	m folder grantee    a member's permission
 //	e time grantee 0 id a grant that ends then
 //	T name              FarmToken
-//	Y token 0 device    when it enrolled that node
+//	Y token 0 device    when it enrolled that node; with no token, a login
+//	A                   WebAddress
+//	q folder            Sharing
+//	l name              Link
+//	b owner 0 name      a device's or a user's link
+//	p id owner 0 name   the same, by its folder's id
 //	I                   SignIn
 //	y id                a user's Account
 //	W expiry proof      the id of the change that used it
@@ -74,6 +79,11 @@ const (
 	endTag            = 'e'
 	farmTokenTag      = 'T'
 	nodeTag           = 'Y'
+	webAddressTag     = 'A'
+	sharingTag        = 'q'
+	linkTag           = 'l'
+	ownedLinkTag      = 'b'
+	folderLinkTag     = 'p'
 	signInTag         = 'I'
 	accountTag        = 'y'
 	subjectTag        = 'J'
@@ -143,6 +153,8 @@ func Apply(tx kv.Tx, command *wire.ControlCommand) (_ *Result, err error) {
 		m.Refusal = m.changeAccess(command.Access)
 	case command.SignIn != nil:
 		m.Refusal = m.changeSignIn(command.SignIn)
+	case command.Web != nil && command.Format >= formats.Web:
+		m.Refusal = m.changeWeb(command.Web)
 	case command.Lapse != nil:
 		m.lapse(command.Lapse)
 	case command.Reimpose != nil:

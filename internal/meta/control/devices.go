@@ -26,9 +26,10 @@ func recount(totals *wire.Totals, old, device *wire.Device) {
 			*total--
 		}
 	}
-	count(&totals.Devices, old != nil, true)
-	count(&totals.Enrolled, enrolled(old), enrolled(device))
-	count(&totals.Revoked, old.GetRevoked(), device.Revoked)
+	was, is := old != nil && !old.IsBrowser(), !device.IsBrowser() // Logins would far outnumber the machines.
+	count(&totals.Devices, was, is)
+	count(&totals.Enrolled, was && enrolled(old), is && enrolled(device))
+	count(&totals.Revoked, was && old.Revoked, is && device.Revoked)
 }
 
 // certify decides whether a device's key may be signed, and spends its token.
@@ -56,8 +57,9 @@ func (m *machine) certify(request *wire.CertificateRequest) error {
 	case m.command.Format >= formats.Leavers && hasLostConsole(m.tx, device.Maker):
 		return rpc.Errorf(rpc.Denied, "the token for %s was made by someone who is no longer an administrator", device.Name)
 	}
-	device.PublicKey = request.PublicKey
-	m.state.Totals.Enrolled++
+	if device.PublicKey = request.PublicKey; !device.IsBrowser() {
+		m.state.Totals.Enrolled++
+	}
 	kv.Save(m.tx, named(deviceTag, device.Name), device)
 	m.record(device.Name, []string{"enrol device " + device.Name}, []string{device.Name})
 	return nil

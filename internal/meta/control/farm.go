@@ -199,14 +199,20 @@ func (e *edit) leaveFarm(name string) {
 	}
 }
 
-// staysAway reports a node that is to be forgotten. None is whose held files or mass change are still an alarm.
-func staysAway(r kv.Reader, name string, nowNs int64) bool {
-	token := loadToken(r, loadDevice(r, name).GetFarmToken())
+// isAbsent reports a node or a login that has been away for too long.
+func isAbsent(r kv.Reader, name string, nowNs int64) bool {
+	device := loadDevice(r, name)
+	token := loadToken(r, device.GetFarmToken())
 	if token == nil {
-		return false
+		return device.IsBrowser() && loginLapsed(r, device, nowNs)
 	}
 	enrolledNs := int64(kv.LastNumber(kv.Get(r, nodesKey(token.Name).Raw([]byte(name)))))
-	if nowNs-max(enrolledNs, kv.Load[wire.Sighting](r, named(sightingTag, name)).GetTimeNs()) < token.ForgetAfterNs {
+	return nowNs-max(enrolledNs, kv.Load[wire.Sighting](r, named(sightingTag, name)).GetTimeNs()) >= token.ForgetAfterNs
+}
+
+// staysAway reports one that is to be forgotten. None is whose held files or mass change are still an alarm.
+func staysAway(r kv.Reader, name string, nowNs int64) bool {
+	if !isAbsent(r, name, nowNs) {
 		return false
 	}
 	held := heldSummary(r, name)

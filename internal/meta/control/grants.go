@@ -114,6 +114,7 @@ func (e *edit) setGrant(grantee string, folder *wire.Folder, allowed access.Allo
 }
 
 func (e *edit) deleteGrant(grantee string, grant *wire.Grant) {
+	e.narrowed[grant.Folder.Id] = true
 	e.tx.Delete(grantsKey(grantee).Number(grant.Folder.Id))
 	e.tx.Delete(membersKey(grant.Folder.Id).Raw([]byte(grantee)))
 	if grant.UntilNs != 0 {

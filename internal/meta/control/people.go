@@ -181,6 +181,7 @@ func (e *edit) setEnabled(user *wire.Party, enabled, byProvider bool) string {
 	if e.saveParty(user); enabled {
 		return "enable " + spell(user)
 	}
+	e.endLinks(grantee(user))
 	action := "disable " + spell(user)
 	var revoked []string
 	for _, name := range devicesOf(e.tx, grantee(user)) {

@@ -31,7 +31,7 @@ func (e *edit) regrant(grantee string) {
 }
 
 // withhold keeps a folder from those devices until then, since some may have lost it.
-func (e *edit) withhold(folder uint64) { e.regrants.folders[folder] = true }
+func (e *edit) withhold(folder uint64) { e.regrants.folders[folder], e.narrowed[folder] = true, true }
 
 // withholdAll is for all the folders that come through a user or a group.
 func (e *edit) withholdAll(whole string) {
@@ -47,6 +47,7 @@ func (e *edit) withholdAll(whole string) {
 func (e *edit) finish() { e.finishAs(e.command.Actor) }
 
 func (e *edit) finishAs(actor string) {
+	e.endOrphanedLinks()
 	e.record(actor, e.actions, sortedKeys(e.devices))
 	maps.DeleteFunc(e.regrants.devices, func(name string, _ bool) bool { return e.devices[name] != nil })
 	if g := e.regrants; len(g.devices)+len(g.circles) > 0 {

@@ -38,6 +38,8 @@ func (e *edit) forget(device string) {
 // forgetGrants deletes what was given to a device, and leaves what was held against it.
 func (e *edit) forgetGrants(device string) {
 	e.forgetCeilings(device)
+	e.forgetLogin(device)
+	e.endLinks(device)
 	e.assignSite(device, "")
 	e.disown(device)
 	e.leaveFarm(device)

@@ -14,6 +14,19 @@ func loadRollback(r kv.Reader) *wire.Rollback {
 	return kv.Load[wire.Rollback](r, kv.Table(rollbackTag))
 }
 
+// standingRollback returns nil unless the alarm stands.
+func standingRollback(r kv.Reader, nowNs int64) *wire.Rollback {
+	if rollback := loadRollback(r); rollback != nil && !rollback.Cleared && current(rollback.TimeNs, nowNs) {
+		return rollback
+	}
+	return nil
+}
+
+// mayHaveBeenEnded reports a link or a login, made at a time, whose end may be among what the servers have lost.
+func mayHaveBeenEnded(r kv.Reader, madeNs, nowNs int64) bool {
+	return madeNs < standingRollback(r, nowNs).GetTimeNs()
+}
+
 func isNewRollback(r kv.Reader, told *wire.Rollback) bool {
 	return told.LostNs > loadRollback(r).GetTimeNs() && loadDevice(r, told.Device) != nil
 }

@@ -70,6 +70,7 @@ func (m *machine) changeTrust(change *wire.TrustChange) error {
 	}
 	if len(e.inviters) > 0 {
 		m.endTokensOf(e.actor(), func(maker string, _ int64) bool { return maker == "" || slices.Contains(e.inviters, maker) })
+		m.endLoginsBy(e.actor(), e.inviters)
 	}
 	return nil
 }

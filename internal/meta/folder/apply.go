@@ -60,6 +60,8 @@ func Apply(tx kv.Tx, command *wire.ShardCommand) (_ *Result, err error) {
 		s.purge(command.Purge, command.TimeNs)
 	case command.Downloads != nil:
 		s.keepDownloads(command.Downloads, command.TimeNs)
+	case command.ListDoubts != 0:
+		s.listEarlierDoubts(command.ListDoubts)
 	case command.Undoing != nil:
 		s.keepUndoing(command.Undoing)
 	case command.Brake != nil:
@@ -247,6 +249,7 @@ func (w *writer) add(previous, next *wire.Revision) *wire.Memo {
 		w.tx.Set(w.authorKey(next), present)
 	}
 	w.noteDeparture(previous, next)
+	w.listDoubt(previous, next)
 	w.retain(previous, next)
 	return &wire.Memo{File: next.File, Seq: next.Seq, Revision: next.Id, Basis: next.ContentId}
 }

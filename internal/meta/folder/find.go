@@ -35,6 +35,9 @@ func Find(r kv.Reader, request *wire.FindRequest) (_ *wire.FindReply, err error)
 	if !known {
 		return nil, rpc.Errorf(rpc.Invalid, "that is not a page of a search")
 	}
+	if request.LastNames {
+		later = bytes.TrimSuffix(later, []byte{logTag})
+	}
 	reply.NextPage = bytes.Clone(later[:min(len(later), 1)])
 	parts := bytes.Split(fold(cleanPath([]byte(request.Text))), []byte("/"))
 	last, table, names, searched := parts[len(parts)-1], v.table(tag), newPaths(v.head), 0

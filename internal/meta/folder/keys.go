@@ -13,6 +13,8 @@
 //	e folder dir name 0 seq    a file that left the name after that revision
 //	h folder file seq          a replaced revision that is still retained
 //	c folder file copy         a conflict copy of the file
+//	m folder file              a living file whose newest revision is doubted
+//	N folder                   how much of the log has been searched for those of earlier formats
 //	o folder id                Memo, for an op or a revision
 //	b folder hash              how many runs of retained revisions name the block, and its length
 //	u folder hash              Upload: a block admitted ahead of its commit
@@ -50,6 +52,8 @@ const (
 	departureTag = 'e'
 	chainTag     = 'h'
 	copyTag      = 'c'
+	doubtedTag   = 'm'
+	searchedTag  = 'N'
 	memoTag      = 'o'
 	blockTag     = 'b'
 	uploadTag    = 'u'

@@ -7,7 +7,7 @@ package formats
 // The newest formats of a shard and of the control group.
 const (
 	Shard   = 8
-	Control = 5
+	Control = 6
 )
 
 // A shard's rules.
@@ -62,6 +62,7 @@ const (
 	CrowdedXattrs = 7 // Extended attributes that cannot be merged mark their revision.
 
 	Departures = 8 // The names that files have left are listed.
+	DoubtLists = 8 // A folder lists its doubted files.
 )
 
 // The control group's rules.
@@ -94,4 +95,6 @@ const (
 	WholeLog       = 5 // The log of decisions has the restrictions from before it began.
 	Deactivations  = 5 // A disabling says whether it is the provider's.
 	PublicSubjects = 5 // Accounts outlast a new client id.
+
+	Web = 6 // Logins to the web app, links, and folders' policies on those.
 )
