@@ -25,7 +25,7 @@ func demoCommand() *cobra.Command {
 		Example: "  vouch demo\n  vouch demo --dir ~/vouch-demo --devices 5",
 		Args:    cobra.NoArgs,
 	}
-	config := demo.Config{Console: true}
+	config := demo.Config{Console: true, Web: true}
 	cmd.Flags().StringVar(&config.Dir, "dir", "", "the `directory` for all data (default: a new temporary one, which is kept)")
 	cmd.Flags().IntVar(&config.Devices, "devices", 2, "how many devices to run")
 	cmd.Flags().IntVar(&config.Sites, "sites", 0, "how many offices to deal the devices into")
@@ -109,5 +109,6 @@ With several devices in a site, see a large file enter it once:
   sleep 5; vouch admin site list --admin admin
 `)
 	}
+	fmt.Fprintf(out, "\nThe web app is at %s, and this signs you in:\n%s\n", layout.Web, layout.WebSignIn)
 	fmt.Fprintf(out, "\nThe console is at %s\nIts password is in %s\n", layout.Console, filepath.Join(layout.Admin, console.PasswordFile))
 }

@@ -102,6 +102,9 @@ func (a *Admin) Rotation(ctx context.Context) (Rotation, error) {
 		r.count(&r.Admins, admin.Authority, NotMoved{"administrator", admin.Name, "moves at any command, if its directory can be written"})
 	}
 	return r, a.EachDevice(ctx, func(device *wire.Device, seen *wire.Sighting) {
+		if device.IsBrowser() { // It keeps no certificate.
+			return
+		}
 		if device.Invited() {
 			r.UnusedTokens++
 		} else if len(device.PublicKey) != 0 && !device.Revoked {

@@ -20,7 +20,8 @@ import (
 const searchTime = 5 * time.Second
 
 var deviceFilters = map[string]func(health.Device) bool{
-	"offline":  func(d health.Device) bool { return d.State == "enrolled" && d.Connection != "online" },
+	"logins":   func(d health.Device) bool { return d.Login },
+	"offline":  func(d health.Device) bool { return !d.Login && d.State == "enrolled" && d.Connection != "online" },
 	"problems": func(d health.Device) bool { return len(d.Problems) > 0 },
 }
 
@@ -32,6 +33,8 @@ func (c *console) devices(ctx context.Context, r *http.Request) (any, error) {
 	request, keep := listing(r), deviceFilters[r.FormValue("show")]
 	if keep != nil {
 		request.Limit = 0
+	} else if request.Prefix == "" {
+		keep = health.Device.IsListed
 	}
 	var rows []health.Device
 	for began, more := time.Now(), true; more; {

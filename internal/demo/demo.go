@@ -45,6 +45,7 @@ type Config struct {
 	Devices int
 	Sites   int
 	Console bool
+	Web     bool
 }
 
 // Demo is a running demo.
@@ -59,6 +60,7 @@ type Demo struct {
 	config       Config
 	admin        *cluster.Admin
 	stopConsole  func()
+	stopWeb      func()
 	stopRenewing func()
 	lock         *flock.Flock
 	died         chan error
@@ -77,7 +79,7 @@ func Launch(ctx context.Context, config Config) (*Demo, error) {
 	for isEnrolled(filepath.Join(config.Dir, deviceName(config.Devices), "state")) {
 		config.Devices++
 	}
-	d := &Demo{config: config, lock: lock, stopConsole: func() {}, died: make(chan error, len(serverNames)+config.Devices+1)}
+	d := &Demo{config: config, lock: lock, stopConsole: func() {}, stopWeb: func() {}, died: make(chan error, len(serverNames)+config.Devices+2)}
 	d.Admin, d.Died = filepath.Join(config.Dir, cluster.AdminName), d.died
 	if err := d.launch(ctx); err != nil {
 		d.Stop()
@@ -123,7 +125,7 @@ func (d *Demo) startAll(ctx context.Context) error {
 	if err := os.Remove(layoutPath(d.config.Dir)); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	for _, step := range []func(context.Context) error{d.create, d.startServers, d.enrolDevices, d.dealSites, d.startDevices, d.startConsole} {
+	for _, step := range []func(context.Context) error{d.create, d.startServers, d.enrolDevices, d.dealSites, d.startDevices, d.startConsole, d.startWeb} {
 		if err := step(ctx); err != nil {
 			return err
 		}
@@ -296,6 +298,7 @@ func (d *Demo) start(name string, args ...string) (Process, error) {
 // Stop ends the children, and clears the mounts of any that were killed.
 func (d *Demo) Stop() {
 	d.stopConsole()
+	d.stopWeb()
 	if d.admin != nil {
 		d.stopRenewing()
 		d.admin.Close()

@@ -14,6 +14,9 @@ type Layout struct {
 	Servers []Server `json:"servers"`
 	Devices []Device `json:"devices"`
 	Console string   `json:"console,omitempty"`
+	Web     string   `json:"web,omitempty"`
+	// WebSignIn signs any browser in as User.
+	WebSignIn string `json:"web_sign_in,omitempty"`
 }
 
 // Process is a child of the demo. Running Argv starts it again.

@@ -158,6 +158,7 @@ func (d *Device) calls() socket.Mux {
 	order(d, mux, CallDrop, func(_ context.Context, id string, _ *socket.Stream) error { return d.Quarantine().Drop(id) })
 	d.serveBrake(mux)
 	d.serveLocks(mux)
+	d.serveLinks(mux)
 	CallWatch.Handle(mux, d.serveWatch)
 	return mux
 }

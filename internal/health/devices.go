@@ -136,7 +136,8 @@ type Device struct {
 	Version    string     `json:"version"`
 	Site       string     `json:"site"` // By its assignment, or else its last address.
 	User       string     `json:"user"`
-	Held       *uint32    `json:"held"` // Files, as it last said. Nil if it cannot say.
+	Login      bool       `json:"login"` // To the web app.
+	Held       *uint32    `json:"held"`  // Files, as it last said. Nil if it cannot say.
 	Problems   []string   `json:"problems"`
 }
 
@@ -158,7 +159,7 @@ func JudgeDevice(f DeviceFacts) Device {
 	if f.Sighted.GetTimeNs() > seen.GetTimeNs() && len(f.Device.PublicKey) > 0 {
 		seen = f.Sighted
 	}
-	d := Device{Name: f.Device.Name, User: f.Device.User, State: "enrolled", Connection: "offline", Version: seen.GetBuild(), Problems: []string{}}
+	d := Device{Name: f.Device.Name, User: f.Device.User, Login: f.Device.IsBrowser(), State: "enrolled", Connection: "offline", Version: seen.GetBuild(), Problems: []string{}}
 	d.Site = f.Sites.Of(f.Record.GetAssignedSite(), seen.GetAddress()).GetName()
 	if seen != nil {
 		d.LastSeen = new(time.Unix(0, seen.TimeNs).UTC().Truncate(time.Second))
@@ -196,6 +197,9 @@ func JudgeDevice(f DeviceFacts) Device {
 	}
 	return d
 }
+
+// IsListed leaves out the logins that need no attention, which would far outnumber the machines.
+func (d Device) IsListed() bool { return !d.Login || len(d.Problems) > 0 }
 
 // Summary is Problems on one line.
 func (d Device) Summary() string { return strings.Join(d.Problems, "; ") }

@@ -31,6 +31,7 @@ func Command() *cobra.Command {
 		group("member", "Say who may read and write a folder", memberCommands()...),
 		group("device", "Enrol, list, freeze and revoke devices, and deal with their alarms", deviceCommands()...),
 		group("site", "Name offices, so that a large file enters each once", siteCommands()...),
+		group("link", "List and end the links that people have shared", linkCommands()...),
 		group("lock", "List and break locks on files", lockCommands()...),
 		purgeCommand(), gcCommand(), fsckCommand(), consoleCommand(), webCommand(), signInCommand(), auditCommand(), activityCommand(), authorityCommand(),
 	)

@@ -29,7 +29,7 @@ func folderCommands() []*cobra.Command {
 		})
 	return []*cobra.Command{
 		create, rename, deleteFolderCommand(), undelete, listFoldersCommand(),
-		thresholdCommand(), usageCommand(), quotaCommand(), dropHistoryCommand(), emptyCommand(),
+		thresholdCommand(), sharingCommand(), usageCommand(), quotaCommand(), dropHistoryCommand(), emptyCommand(),
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -54,6 +55,7 @@ func printReport(cmd *cobra.Command, r health.Report) error {
 func listDevicesCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "list", Short: "List devices, with when each was last seen, its version and its problems", Args: cobra.NoArgs}
 	asJSON := cliutil.JSONFlag(cmd)
+	logins := cmd.Flags().Bool("logins", false, "also list the logins to the web app that have no problem")
 	return long(cmd, func(ctx context.Context, admin *cluster.Admin, _ []string) error {
 		reader, err := admin.Survey.Devices(ctx)
 		if err != nil {
@@ -70,6 +72,7 @@ func listDevicesCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
+		devices = slices.DeleteFunc(devices, func(d health.Device) bool { return !*logins && !d.IsListed() })
 		return cliutil.PrintList(cmd.OutOrStdout(), *asJSON, devices, []string{"DEVICE", "STATE", "CONNECTION", "LAST SEEN", "VERSION", "USER", "SITE", "PROBLEMS"},
 			func(d health.Device) []string {
 				seen, version := "unknown", "unknown"

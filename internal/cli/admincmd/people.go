@@ -43,11 +43,12 @@ func userCommands() []*cobra.Command {
 	asJSON := cliutil.JSONFlag(list)
 	return []*cobra.Command{
 		forEach(wire.AccessStep_ADD, wire.Party_USER, "Add people"),
-		forEach(wire.AccessStep_DISABLE, wire.Party_USER, "Revoke all of people's devices and unused tokens, and let them have no more"),
+		forEach(wire.AccessStep_DISABLE, wire.Party_USER, "Revoke all of people's devices, unused tokens, logins and links, and let them have no more"),
 		forEach(wire.AccessStep_ENABLE, wire.Party_USER, "Let people have devices again; those that were revoked stay so"),
 		forEach(wire.AccessStep_DELETE, wire.Party_USER, "Disable people, take away their folders and groups, and free their names"),
 		stepping(&cobra.Command{Use: "assign NAME DEVICE...", Short: "Give a person devices that are nobody's yet", Args: cobra.MinimumNArgs(2)},
 			func(args []string) []*wire.AccessStep { return access.Assigning(wire.UserNamed(args[0]), args[1:]...) }),
+		inviteCommand(),
 		renameCommand(wire.Party_USER),
 		showCommand(wire.Party_USER, "Show a person's devices, groups and folders"),
 		quick(list, func(ctx context.Context, admin *cluster.Admin, _ []string) error {

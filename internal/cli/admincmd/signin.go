@@ -6,7 +6,6 @@ import (
 	"crypto/rand"
 	"encoding/json"
 	"fmt"
-	"os"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -66,18 +65,10 @@ func setProviderCommand() *cobra.Command {
 }
 
 func readSecret(cmd *cobra.Command, path string) (string, error) {
-	input := cmd.InOrStdin()
 	if path == "" {
 		return "", nil
-	} else if path != "-" {
-		file, err := os.Open(path)
-		if err != nil {
-			return "", err
-		}
-		defer file.Close()
-		input = file
 	}
-	secret, err := cliutil.ReadToken("-", input)
+	secret, err := cliutil.ReadSecretFile(path, cmd.InOrStdin())
 	if secret = strings.TrimSpace(secret); err == nil && (secret == "" || strings.Contains(secret, "\n")) {
 		err = fmt.Errorf("%s must hold the secret alone, on one line", path)
 	}

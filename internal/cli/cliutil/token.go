@@ -2,6 +2,7 @@ package cliutil
 
 import (
 	"io"
+	"os"
 
 	"vouch/internal/config"
 )
@@ -18,4 +19,17 @@ func ReadToken(arg string, stdin io.Reader) (string, error) {
 	}
 	text, err := config.Text(raw)
 	return string(text), err
+}
+
+// ReadSecretFile returns a file's text, or all of standard input for "-".
+func ReadSecretFile(path string, stdin io.Reader) (string, error) {
+	if path == "-" {
+		return ReadToken(path, stdin)
+	}
+	file, err := os.Open(path)
+	if err != nil {
+		return "", err
+	}
+	defer file.Close()
+	return ReadToken("-", file)
 }

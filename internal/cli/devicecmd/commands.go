@@ -24,7 +24,7 @@ func Commands() []*cobra.Command {
 		logCommand(), catCommand(), restoreCommand(), rewindCommand(), conflictsCommand(),
 		acceptCommand(), approveCommand(), discardCommand(), scrubCommand(), quarantineCommand(),
 		pinCommand(), unpinCommand(), evictCommand(), usageCommand(), ignoredCommand(), folderUsageCommand(),
-		lockCommand(), unlockCommand(), locksCommand(), watchCommand(),
+		lockCommand(), unlockCommand(), locksCommand(), watchCommand(), linkCommand(),
 	}
 	return withState(commands...)
 }

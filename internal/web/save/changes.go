@@ -1,0 +1,169 @@
+package save
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"vouch/internal/doubt"
+	"vouch/internal/rpc"
+	"vouch/internal/web/download"
+	"vouch/internal/web/scope"
+	"vouch/internal/wire"
+)
+
+// patience bounds one step, which a gateway's client would otherwise retry for ever.
+const patience = 45 * time.Second
+
+// Gateway is a browser's connection.
+type Gateway interface {
+	Put(context.Context, *wire.PutBlockRequest) error
+	Keep(context.Context, *wire.KeepRequest) error
+	SendCommit(context.Context, *wire.CommitRequest) (*wire.CommitReply, error)
+}
+
+// Writer is one browser in one folder.
+type Writer struct {
+	scope.Folder
+	Device  *wire.Device
+	Gateway Gateway
+	Blocks  download.Blocks
+}
+
+func refusal(format string, args ...any) error { return rpc.Errorf(rpc.Exists, format, args...) }
+
+func (w Writer) commit(ctx context.Context, request *wire.CommitRequest) ([]*wire.Outcome, error) {
+	request.Folder, request.Restored = w.FolderID(), &w.Grant.Restored
+	allowed := patience
+	for _, op := range request.Ops {
+		allowed += time.Duration(wire.BlockCount(op.Content.GetSize())) * 2 * time.Millisecond
+	}
+	ctx, cancel := context.WithTimeout(ctx, allowed)
+	defer cancel()
+	reply, err := w.Gateway.SendCommit(ctx, request)
+	if err == nil && len(reply.Outcomes) == 0 {
+		return nil, fmt.Errorf("the servers cannot find %d blocks of the content", len(reply.Missing)/wire.HashSize)
+	}
+	return reply.GetOutcomes(), err
+}
+
+// recommit is for ops whose content the folder retains.
+func (w Writer) recommit(ctx context.Context, ops []*wire.Op) ([]*wire.Outcome, error) {
+	request := &wire.CommitRequest{Ops: ops}
+	for _, op := range ops {
+		request.Inherited = append(request.Inherited, op.Content.GetHashes()...)
+	}
+	return w.commit(ctx, request)
+}
+
+// apply fails unless each op does what was asked.
+func (w Writer) apply(ctx context.Context, ops ...*wire.Op) error {
+	outcomes, err := w.recommit(ctx, ops)
+	for _, outcome := range outcomes {
+		switch outcome.Result {
+		case wire.Outcome_CONFLICT_COPY:
+			return refusal("that made a conflict copy, because %s", whyCopied(outcome))
+		case wire.Outcome_DROPPED, wire.Outcome_REFUSED:
+			return refusal("that was not done, because %s", outcome.Reason)
+		default:
+		}
+	}
+	return err
+}
+
+func whyCopied(outcome *wire.Outcome) string {
+	return cmp.Or(outcome.Reason, "the file had changed since you saw it")
+}
+
+// Restore saves an old revision's content on top of the one that was shown as the newest.
+func (w Writer) Restore(ctx context.Context, shown, old *wire.Revision) error {
+	if old.Deleted || old.Kind != shown.Kind {
+		return refusal("that revision has nothing to put in this file")
+	}
+	op := write(shown, old.Content, old.Attributes, time.Now().UnixNano()) // A fresh time makes build tools notice.
+	op.Doubt = new(wire.Doubt)
+	return w.apply(ctx, op)
+}
+
+// Accept settles a mark of doubt.
+func (w Writer) Accept(ctx context.Context, shown *wire.Revision) error {
+	op := change(wire.Op_SET_ATTRIBUTES, shown)
+	op.Doubt = new(wire.Doubt)
+	return w.apply(ctx, op)
+}
+
+// Delete removes a file or an empty directory.
+func (w Writer) Delete(ctx context.Context, shown *wire.Revision) error {
+	return w.apply(ctx, change(wire.Op_DELETE, shown))
+}
+
+// KeepCopy gives the original a conflict copy's content, and only then deletes the copy.
+func (w Writer) KeepCopy(ctx context.Context, copied, original *wire.Revision) error {
+	if copied.Kind != original.Kind || copied.ConflictOf != original.File {
+		return refusal("those are not two sides of one file")
+	}
+	op := write(original, copied.Content, copied.Attributes, time.Now().UnixNano())
+	op.Doubt = cmp.Or(doubt.OfContent(copied.Doubt), new(wire.Doubt))
+	if err := w.apply(ctx, op); err != nil {
+		return err
+	}
+	return w.Delete(ctx, copied)
+}
+
+// Rename gives a file another name in its directory. That also keeps a conflict copy for good.
+func (w Writer) Rename(ctx context.Context, shown *wire.Revision, name []byte) error {
+	now, err := w.Browse(ctx, &wire.BrowseRequest{File: shown.File})
+	if err != nil {
+		return err
+	}
+	op := change(wire.Op_MOVE, now.Found.Revision)
+	op.Place = &wire.Place{Directory: op.Place.Directory, Name: name}
+	return w.place(ctx, op)
+}
+
+// MakeDirectory adds an empty one.
+func (w Writer) MakeDirectory(ctx context.Context, parent, name []byte) error {
+	reply, err := w.Browse(ctx, &wire.BrowseRequest{Path: parent})
+	if err != nil {
+		return err
+	}
+	return w.place(ctx, creation(wire.Kind_DIRECTORY, reply.Found.Revision.File, name, 0o755, time.Now().UnixNano()))
+}
+
+// place applies an op that needs a free name.
+func (w Writer) place(ctx context.Context, op *wire.Op) error {
+	if err := wire.CheckName(op.Place.Name); err != nil {
+		return rpc.Errorf(rpc.Invalid, "%v", err)
+	}
+	switch _, err := w.Browse(ctx, &wire.BrowseRequest{File: op.Place.Directory, Path: op.Place.Name}); rpc.CodeOf(err) {
+	case rpc.OK:
+		return refusal("the name %q is taken", op.Place.Name)
+	case rpc.NotFound:
+		return w.apply(ctx, op)
+	default:
+		return err
+	}
+}
+
+// Undelete brings back a file or a tree, as it was just before it was deleted.
+func (w Writer) Undelete(ctx context.Context, path []byte) error {
+	plan, err := w.PlanUndeletion(ctx, path, w.Device.Name)
+	if err != nil {
+		return err
+	}
+	ctx = context.WithoutCancel(ctx) // Closing the tab must not leave half a tree.
+	report, err := plan.Apply(func(ops []*wire.Op) ([]*wire.Outcome, error) { return w.recommit(ctx, ops) }, nil)
+	var left []string
+	for _, step := range plan.Left() {
+		left = append(left, fmt.Sprintf("%q: %s", step.Path, step.Left))
+	}
+	for _, setback := range report.Setbacks {
+		left = append(left, fmt.Sprintf("%q %s", setback.Path, setback.Why))
+	}
+	if err == nil && len(left) > 0 {
+		return refusal("%d changes were made, but %d files are not as they were, such as %s", report.Made, len(left), slices.Min(left))
+	}
+	return err
+}
