@@ -111,7 +111,7 @@ So the whole needs all 185 machines of devices.
 
 ## The whole
 
-One run of `564c5313` on 255 machines. [docs/fleet.md](../docs/fleet.md#every-device-full) has the goals, the layout and the plot, and [the-day-report.txt](the-day-report.txt) the checker's report.
+One run of `564c5313` on 255 machines. `docs/fleet.md` at `01c00e55` has the goals, the layout and the plot, and [the-day-report.txt](the-day-report.txt) the checker's report.
 Shares of saves below are from every fourth one.
 
 | Question | Answer |

@@ -67,9 +67,8 @@ func TestDebianPackage(t *testing.T) {
 	program := root + "/usr/bin/vouch"
 	require.Contains(t, run(t, root, program, "version"), "vouch 1.2.3 ")
 	require.Contains(t, run(t, root, "cat", "usr/share/bash-completion/completions/vouch"), "__start_vouch")
-	for _, name := range []string{"CHANGELOG.md", "changelog.gz", "docs/../packaging/alerts.yml"} {
-		require.FileExists(t, root+"/usr/share/doc/vouch/"+name)
-	}
+	require.FileExists(t, root+"/usr/share/doc/vouch/changelog.gz")
+	require.Empty(t, brokenLinks(t, os.DirFS(root+"/usr/share/doc/vouch")))
 
 	units, err := filepath.Glob(root + "/usr/lib/systemd/*/*.service")
 	require.NoError(t, err)
