@@ -117,7 +117,7 @@ func (f *fleet) save(folder, side int, isQuiet bool) {
 			f.committed[folder]++
 			f.deliver(own, folder, began, isQuiet)
 			f.deliver(other, folder, began, isQuiet)
-			own.line.Commit(f.now, here, stored, f.now.Sub(proposed))
+			own.line.Commit(f.now, here, stored+f.now.Sub(proposed))
 			other.line.Leave(f.now, there)
 		})
 	}

@@ -59,3 +59,8 @@ func (l *Limit) Steer(now time.Time, work int, delay time.Duration) {
 		l.lateAt = now
 	}
 }
+
+// cut gives up the room that is not in use, so that steering takes effect at once.
+func (l *Limit) cut(now time.Time, held int) {
+	l.steered, l.lateAt = min(l.size(now), float64(held)), now
+}

@@ -73,7 +73,7 @@ type Ticket struct {
 	OnTurn func()
 
 	share        *share
-	since        time.Time
+	since        time.Time // When it began to wait, or to hold.
 	waits, holds bool
 }
 
@@ -190,7 +190,7 @@ func (l *Line[K]) letIn(now time.Time) {
 		} else if t.kind() == ownCommit {
 			s.waitedAt = time.Time{}
 		}
-		if t.OnTurn != nil {
+		if t.since = now; t.OnTurn != nil {
 			t.OnTurn()
 		}
 	}

@@ -50,7 +50,7 @@ func TestItTakesTwoLateFoldersToShrinkAShardsLimit(t *testing.T) {
 			commit := &Ticket{Work: Work{Shard: shard, Ops: 1}}
 			line.Join(now, i%keys, commit)
 			now = now.Add(time.Millisecond)
-			line.Commit(now, commit, 0, time.Millisecond+time.Duration(min(i, 1))*time.Second)
+			line.Commit(now, commit, time.Millisecond+time.Duration(min(i, 1))*time.Second)
 		}
 		require.Equal(t, keys == 2, shard.size(now) == shard.limit.Least)
 	}

@@ -17,7 +17,7 @@ func TestAShardThatIsUnevenButHasNoQueueHoldsNoCommitBack(t *testing.T) {
 	offer = func() {
 		commit := &Ticket{Work: Work{Shard: shard, Ops: 1}}
 		stored, proposed := 2*time.Millisecond+around(25*time.Millisecond), 3*time.Millisecond+around(25*time.Millisecond)
-		commit.OnTurn = func() { f.after(stored+proposed, func() { line.Commit(f.now, commit, stored, proposed) }) }
+		commit.OnTurn = func() { f.after(stored+proposed, func() { line.Commit(f.now, commit, stored+proposed) }) }
 		if line.Join(f.now, random.IntN(4), commit); !commit.Holds() {
 			waited++
 		}
@@ -39,7 +39,7 @@ func TestAShardsQueueDoesNotGrowInALongOverload(t *testing.T) {
 			began := f.now
 			f.serve(&f.shards[0], func() {
 				took = f.now.Sub(began)
-				line.Commit(f.now, commit, 0, took)
+				line.Commit(f.now, commit, took)
 				offer(folder)
 			})
 		}
@@ -63,4 +63,22 @@ func TestAnotherGatewaysCommitWaitsForNoShardHere(t *testing.T) {
 		line.Join(now, 0, relayed)
 		require.True(t, relayed.Holds())
 	}
+}
+
+func TestAStallShrinksNothingAndAStandingQueueDoes(t *testing.T) {
+	now, line, shard := time.Unix(1e9, 0), Line[int]{Limit: Deliveries()}, NewShard()
+	roundOfLateCommits := func() (size int) {
+		commits := make([]Ticket, shard.limit.Floor)
+		for i := range commits {
+			commits[i].Work = Work{Shard: shard, Ops: 1}
+			line.Join(now, i, &commits[i])
+		}
+		now = now.Add(time.Second)
+		for i := range commits {
+			line.Commit(now, &commits[i], time.Second)
+		}
+		return shard.size(now)
+	}
+	require.Equal(t, 2*shard.limit.Floor, roundOfLateCommits())
+	require.Less(t, roundOfLateCommits(), shard.limit.Floor)
 }

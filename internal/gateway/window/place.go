@@ -34,9 +34,9 @@ func (p *Place[K]) Deliver(bytes int) {
 	p.leave(func(now time.Time) { p.window.line.Finish(now, bytes) })
 }
 
-// Commit is Leave for a commit that took so long to be stored, and to be proposed.
-func (p *Place[K]) Commit(stored, proposed time.Duration) {
-	p.leave(func(now time.Time) { p.window.line.Commit(now, p.ticket, stored, proposed) })
+// Commit is Leave for a commit that queued so long for processors.
+func (p *Place[K]) Commit(queued time.Duration) {
+	p.leave(func(now time.Time) { p.window.line.Commit(now, p.ticket, queued) })
 }
 
 func (p *Place[K]) leave(first func(now time.Time)) {

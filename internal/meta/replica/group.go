@@ -35,6 +35,8 @@ type group struct {
 	// replacing is held to swap the whole state, and shared to read it.
 	replacing sync.RWMutex
 	readable  atomic.Bool
+	// committed is when the oldest of the entries that are being applied was ready for that.
+	committed atomic.Pointer[time.Time]
 
 	// Under the run's lock.
 	replica  *consensus.Replica
@@ -43,6 +45,7 @@ type group struct {
 	proposed []*request // In log order.
 	barriers barriers
 	applies  []*consensus.Apply // Not yet handed to the applier.
+	heldAt   time.Time          // When the first of those came.
 	applying bool
 	applyDue bool                         // Without waiting for more.
 	held     struct{ entries, bytes int } // What applies comes to.
@@ -246,6 +249,9 @@ func (g *group) Write(w *consensus.Write) {
 
 // Apply implements consensus.Effects.
 func (g *group) Apply(a *consensus.Apply) {
+	if g.applies == nil {
+		g.heldAt = time.Now()
+	}
 	g.applies = append(g.applies, a)
 	for _, e := range a.Entries {
 		g.held.entries++
@@ -276,6 +282,7 @@ func (g *group) startApplying(applied uint64) {
 			}
 		}
 		g.applies, g.applying, g.applyDue = nil, true, false
+		g.committed.Store(new(g.heldAt))
 		if job.requests != nil && g.held.bytes < smallJobBytes {
 			g.run.due = append(g.run.due, job)
 		} else {
