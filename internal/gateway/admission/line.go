@@ -1,6 +1,7 @@
 package admission
 
 import (
+	"container/list"
 	"maps"
 	"math"
 	"slices"
@@ -40,25 +41,29 @@ type Work struct {
 	Ops   int
 }
 
-// Line shares a Limit among keys. Set the Limit before use.
+// Line shares a Limit among keys. A turn costs the logarithm of those that wait. Set the Limit before use.
 type Line[K comparable] struct {
 	Limit
 
 	held, catchingUp int
 	shares           map[K]*share // Those that hold or wait, or did lately.
 	heavy            []*share     // Those that may hold more than they count for.
-	queued           []*share     // Those that wait.
-	waiting          int
+	keys             int          // Those that wait.
+	arrivals         uint64
+	waiting          list.List // Every ticket that does, oldest first.
+	ranks            [ownCommit]rota
+	shards           []*Shard // Each has a rota of its own.
 	epoch, swept     time.Time
 	receivers
 	sufferers sufferers
 }
 
 type share struct {
-	held int
-	// waiters has this gateway's commits, and other work, which take turns. In each the promised come first, and then the oldest.
-	waiters [2][]*Ticket
-	last    int // Which of them had the last turn.
+	held    int
+	queues  [ownCommit + 1]waiters // By kind.
+	waiting int
+	number  uint64 // Of its arrival in the line.
+	last    Rank   // The kind that had the last turn.
 	paused  int
 	taken   clock.Recent
 	// lightAt orders shares by what they have taken without reading a clock: it is when that will have faded to one byte.
@@ -72,18 +77,10 @@ type Ticket struct {
 	// OnTurn, if set, is called once it is let in, from within whichever call made room.
 	OnTurn func()
 
-	share        *share
-	since        time.Time // When it began to wait, or to hold.
-	waits, holds bool
-}
-
-const ownCommit, otherWork = 0, 1
-
-func (t *Ticket) kind() int {
-	if t.Shard != nil {
-		return ownCommit
-	}
-	return otherWork
+	share           *share
+	since           time.Time     // When it began to wait, or to hold.
+	inQueue, inLine *list.Element // Nil unless it waits.
+	holds           bool
 }
 
 // Holds reports whether it has been let in, and has not left.
@@ -93,14 +90,11 @@ func (t *Ticket) Holds() bool { return t.holds }
 func (l *Line[K]) Join(now time.Time, key K, t *Ticket) {
 	s := l.share(now, key)
 	t.share, t.since, t.Bytes = s, now, max(t.Bytes, 1)
-	list := &s.waiters[t.kind()]
-	at := len(*list)
-	for t.Rank == Promised && at > 0 && (*list)[at-1].Rank != Promised {
-		at--
+	t.inQueue, t.inLine = s.queues[t.kind()].tickets.PushBack(t), l.waiting.PushBack(t)
+	if s.waiting++; s.waiting == 1 {
+		l.keys, l.arrivals, s.number = l.keys+1, l.arrivals+1, l.arrivals
 	}
-	if *list, l.waiting, t.waits = slices.Insert(*list, at, t), l.waiting+1, true; s.waiting() == 1 {
-		l.queued = append(l.queued, s)
-	}
+	l.sort(s)
 	l.letIn(now)
 }
 
@@ -115,7 +109,7 @@ func (l *Line[K]) Leave(now time.Time, t *Ticket) {
 	switch {
 	case t.holds:
 		l.count(t, -1)
-	case t.waits:
+	case t.inLine != nil:
 		l.dequeue(t)
 	default:
 		return
@@ -125,11 +119,15 @@ func (l *Line[K]) Leave(now time.Time, t *Ticket) {
 
 // Pause keeps back a key's commits until Resume, since an earlier one is waiting for room on another gateway.
 // That gateway's own are still let in, or each could wait for the other.
-func (l *Line[K]) Pause(now time.Time, key K) { l.share(now, key).paused++ }
+func (l *Line[K]) Pause(now time.Time, key K) { l.pause(now, key, 1) }
 
 // Resume undoes one Pause.
-func (l *Line[K]) Resume(now time.Time, key K) {
-	l.share(now, key).paused--
+func (l *Line[K]) Resume(now time.Time, key K) { l.pause(now, key, -1) }
+
+func (l *Line[K]) pause(now time.Time, key K, by int) {
+	s := l.share(now, key)
+	s.paused += by
+	l.sort(s)
 	l.letIn(now)
 }
 
@@ -143,17 +141,13 @@ func (l *Line[K]) Busy(now time.Time, key K) bool {
 type State struct {
 	Held    int
 	Waiting int
-	Waited  time.Duration // The longest, by any key's next work.
+	Waited  time.Duration // The longest.
 	Full    bool          // Otherwise work waits for its own key, or for a shard.
 }
 
-// State costs a step for each key that waits.
+// State says how it stands.
 func (l *Line[K]) State(now time.Time) State {
-	state := State{Held: l.held, Waiting: l.waiting, Full: l.counted(l.Ceiling(now)/mostCounted) >= l.Size(now)}
-	for _, s := range l.queued {
-		state.Waited = max(state.Waited, s.waited(now))
-	}
-	return state
+	return State{Held: l.held, Waiting: l.waiting.Len(), Waited: waited(now, &l.waiting), Full: l.counted(l.Ceiling(now)/mostCounted) >= l.Size(now)}
 }
 
 // counted is what is held, with at most so much for each key.
@@ -167,7 +161,7 @@ func (l *Line[K]) counted(most int) int {
 
 // letIn admits work for as long as there is room for the next.
 func (l *Line[K]) letIn(now time.Time) {
-	if len(l.queued) == 0 {
+	if l.keys == 0 {
 		return
 	}
 	ceiling := l.Ceiling(now)
@@ -180,11 +174,11 @@ func (l *Line[K]) letIn(now time.Time) {
 			return
 		}
 		s := t.share
-		l.dequeue(t)
-		l.count(t, 1)
 		s.taken.Add(now, t.Bytes+min(t.Ops, 1)*commitBytes)
 		s.last = t.kind()
 		s.lightAt = now.Sub(l.epoch) + time.Duration(math.Log(float64(s.taken.Sum(now)))*float64(memory))
+		l.dequeue(t)
+		l.count(t, 1)
 		if now.Sub(t.since) > busyAfter {
 			s.waitedAt = now
 		} else if t.kind() == ownCommit {
@@ -202,54 +196,65 @@ const commitBytes = 64 << 10
 // next returns the work of the key that has lately taken least, among those with promised work if there are any.
 // A quiet key therefore hardly waits, whatever it asks for, and busy ones get equal bytes.
 func (l *Line[K]) next(now time.Time, size int) (best *Ticket) {
-	for _, s := range l.queued {
-		own := s.waiters[ownCommit]
-		t := s.first(len(own) > 0 && s.paused == 0 && l.fitsShard(now, own[0]))
+	fits := func(t *Ticket) bool { return t.share.held < size/mostHeld } // Few do not, or there would be no room.
+	if best = l.ranks[Promised].pick(0, nil, fits); best != nil {
+		return best
+	}
+	if best = l.ranks[Offered].pick(0, nil, fits); l.catchingUp < size/mostCatchingUp {
+		best = l.ranks[CatchingUp].pick(0, best, fits)
+	}
+	for _, s := range l.shards {
+		// A shard keeps more room for keys that hold nothing, while it is only a few busy ones that have filled it.
 		switch {
-		case t == nil || s.held >= size/mostHeld || best != nil && !t.before(best):
-		case t.Rank == CatchingUp && l.catchingUp >= size/mostCatchingUp:
-		default:
-			best = t
+		case len(s.waiting) == 0:
+		case s.held < s.size(now):
+			best = s.waiting.pick(0, best, fits)
+		case s.held < s.size(now)+s.limit.Floor && l.keys <= fewKeys:
+			best = s.waiting.pick(0, best, func(t *Ticket) bool { return t.share.held == 0 })
 		}
 	}
 	return best
 }
 
-func (s *share) waiting() int { return len(s.waiters[ownCommit]) + len(s.waiters[otherWork]) }
+func waited(now time.Time, tickets *list.List) time.Duration {
+	if tickets.Len() == 0 {
+		return 0
+	}
+	return now.Sub(tickets.Front().Value.(*Ticket).since)
+}
 
 func (s *share) waited(now time.Time) (longest time.Duration) {
-	for _, list := range s.waiters {
-		if len(list) > 0 {
-			longest = max(longest, now.Sub(list[0].since))
-		}
+	for i := range s.queues {
+		longest = max(longest, waited(now, &s.queues[i].tickets))
 	}
 	return longest
 }
 
-// first returns nil if only commits wait, and they may not go.
-func (s *share) first(mayCommit bool) *Ticket {
-	own, others := s.waiters[ownCommit], s.waiters[otherWork]
-	switch {
-	case len(others) > 0 && (!mayCommit || s.last == ownCommit || others[0].Rank == Promised):
-		return others[0]
-	case mayCommit:
-		return own[0]
-	}
-	return nil
-}
-
 func (l *Line[K]) dequeue(t *Ticket) {
-	list := &t.share.waiters[t.kind()]
-	if *list, l.waiting, t.waits = without(*list, t), l.waiting-1, false; t.share.waiting() == 0 {
-		l.queued = without(l.queued, t.share)
+	s := t.share
+	s.queues[t.kind()].tickets.Remove(t.inQueue)
+	l.waiting.Remove(t.inLine)
+	if t.inQueue, t.inLine, s.waiting = nil, nil, s.waiting-1; s.waiting == 0 {
+		l.keys--
 	}
+	l.sort(s)
 }
 
-func (t *Ticket) before(other *Ticket) bool {
-	if promised := t.Rank == Promised; promised != (other.Rank == Promised) {
-		return promised
+// sort puts each of a key's queues where it now belongs.
+func (l *Line[K]) sort(s *share) {
+	for kind := range ownCommit + 1 {
+		switch q := &s.queues[kind]; {
+		case q.tickets.Len() == 0, kind == ownCommit && s.paused > 0:
+			q.enter(nil)
+		case kind != ownCommit:
+			q.enter(&l.ranks[kind])
+		default:
+			shard := q.first().Shard
+			if q.enter(&shard.waiting); !shard.listed {
+				shard.listed, l.shards = true, append(l.shards, shard)
+			}
+		}
 	}
-	return t.share.lightAt < other.share.lightAt
 }
 
 // share also forgets idle keys, now and then.
@@ -262,10 +267,13 @@ func (l *Line[K]) share(now time.Time, key K) *share {
 	if now.Sub(l.swept) > memory {
 		l.swept = now
 		maps.DeleteFunc(l.shares, func(_ K, s *share) bool {
-			return s.held+s.waiting()+s.paused == 0 && now.Sub(l.epoch) > s.lightAt
+			return s.held+s.waiting+s.paused == 0 && now.Sub(l.epoch) > s.lightAt
 		})
 	}
-	s := &share{taken: clock.Recent{Span: memory}}
+	s := &share{taken: clock.Recent{Span: memory}, last: ownCommit}
+	for i := range s.queues {
+		s.queues[i].share = s
+	}
 	l.shares[key] = s
 	return s
 }

@@ -1,6 +1,7 @@
 package admission
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -53,5 +54,39 @@ func TestItTakesTwoLateFoldersToShrinkAShardsLimit(t *testing.T) {
 			line.Commit(now, commit, time.Millisecond+time.Duration(min(i, 1))*time.Second)
 		}
 		require.Equal(t, keys == 2, shard.size(now) == shard.limit.Least)
+	}
+}
+
+// crowd has so many keys wait for 16 shards.
+func crowd(keys int) (turn func()) {
+	now, line, held := time.Unix(1e9, 0), &Line[int]{Limit: Deliveries()}, []func(){}
+	var shards [16]*Shard
+	for i := range shards {
+		shards[i] = NewShard()
+	}
+	var join func(key int)
+	join = func(key int) {
+		t := &Ticket{Work: Work{Bytes: 4 << 10, Shard: shards[key%len(shards)], Ops: 1}}
+		t.OnTurn = func() { held = append(held, func() { line.Leave(now, t); join(key) }) }
+		line.Join(now, key, t)
+	}
+	for key := range keys {
+		join(key)
+	}
+	return func() {
+		first := held[0]
+		held, now = held[1:], now.Add(time.Millisecond)
+		first()
+		line.State(now)
+	}
+}
+
+func BenchmarkTurn(b *testing.B) {
+	for _, keys := range []int{1, 300, 3000, 10_000} {
+		b.Run(fmt.Sprint(keys), func(b *testing.B) {
+			for turn := crowd(keys); b.Loop(); {
+				turn()
+			}
+		})
 	}
 }
