@@ -1,13 +1,17 @@
 package gateway_test
 
 import (
+	"fmt"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/time/rate"
 
+	"vouch/internal/blockcodec"
 	"vouch/internal/gateway"
 	"vouch/internal/rpc/rpctest"
 	"vouch/internal/wire"
@@ -43,4 +47,43 @@ func TestSlowServersWithNoQueueHoldNoCommitBack(t *testing.T) {
 			require.Zero(t, c.gateways[0].count("unoffered_total")+c.gateways[0].count("held_seconds_total"), role)
 		})
 	}
+}
+
+const oldFiles, oldSize = 96, 512 << 10
+
+// fetchOldFiles has a crowd ask the second gateway for files that it no longer has, over one full link.
+func (c *cluster) fetchOldFiles(author *device) (fetching *errgroup.Group, fetched *atomic.Int64) {
+	require.NoError(c.t, saveMany(oldFiles, oldSize, author).Wait())
+	time.Sleep(25 * time.Second)
+	fetching, fetched = new(errgroup.Group), new(atomic.Int64)
+	var crowd []*device
+	for i := range oldFiles / 6 {
+		crowd = append(crowd, c.join(fmt.Sprint("returning", i), wire.Permission_READ, 1))
+	}
+	full := rate.NewLimiter(8<<20, packetBytes)
+	for i, revision := range crowd[0].hears(oldFiles) {
+		d := crowd[i%len(crowd)]
+		d.hears(oldFiles)
+		d.cable.speed.Store(full)
+		fetching.Go(func() error {
+			defer fetched.Add(1)
+			_, err := d.Fetch(c.ctx, c.folder, revision.Content.BlockHash(0), oldSize)
+			return err
+		})
+	}
+	c.eventually(func() bool { return c.gateways[1].count("commits_in_line") > oldFiles/2 })
+	return fetching, fetched
+}
+
+func TestAFileThatWasJustAcknowledgedIsFetchedBeforeOldOnes(t *testing.T) {
+	rpctest.Simulate(t, func(t *testing.T) {
+		c := startCluster(t, gateway.Limits{})
+		author, reader, data := c.join("author", wire.Permission_WRITE, 0), c.join("reader", wire.Permission_READ, 1), random(1000)
+		require.NoError(t, author.Put(c.ctx, &wire.PutBlockRequest{Folder: c.folder, Blocks: []*wire.Block{blockcodec.Encode(wire.Sum(data), data)}}))
+		fetching, fetched := c.fetchOldFiles(author)
+		require.NoError(t, author.insist(&wire.CommitRequest{Ops: []*wire.Op{author.create(data)}})) // No content goes with it.
+		require.Equal(t, data, reader.download(reader.hears(oldFiles + 1)[oldFiles]))
+		require.Less(t, fetched.Load(), int64(oldFiles/4))
+		require.NoError(t, fetching.Wait())
+	})
 }
