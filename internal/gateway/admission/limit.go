@@ -35,6 +35,10 @@ func (l *Limit) Ceiling(now time.Time) int { return l.Floor + l.finished.Sum(now
 // Size returns how much may be in progress.
 func (l *Limit) Size(now time.Time) int { return int(l.size(now)) }
 
+// AtOnce returns how much one piece of work may begin together. It follows the size down to the floor,
+// since a burst that overflows a shared link's queue leaves the link idle while TCP recovers.
+func (l *Limit) AtOnce(now time.Time) int { return max(l.Size(now), l.Floor) }
+
 func (l *Limit) size(now time.Time) float64 {
 	ceiling := float64(l.Ceiling(now))
 	if now.Sub(l.lateAt) > forgiven {

@@ -182,3 +182,15 @@ func TestPromisedWorkGoesFirstAndThenTheLightestKey(t *testing.T) {
 		require.Equal(t, []string{"busy2", "quiet1", "busy0"}, order)
 	})
 }
+
+func TestLessBeginsAtOnceWhileWorkIsLate(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := Of[int](admission.Deliveries())
+		w.force(0, 1).Deliver(3 * floor)
+		_, atOnce := w.Outlook(0)
+		require.Equal(t, 4*floor, atOnce)
+		w.line.Steer(time.Now(), 10*floor, time.Second)
+		_, atOnce = w.Outlook(0)
+		require.Equal(t, floor, atOnce)
+	})
+}
