@@ -24,44 +24,31 @@ func (s *Server) registerParts(mux *rpc.Mux) {
 		})
 	}))
 	wire.GatewayGetSplice.Handle(mux, func(replied context.Context, conn *rpc.Conn, request *wire.GetSpliceRequest) (*wire.Splice, error) {
-		data, err := s.getAsBlock(replied, conn, request.Folder, request.Hash, func(ctx context.Context, c *session) ([]byte, error) {
-			block, err := splicer.InTurn(ctx, turns, c.device.peer.Name, func() (*wire.Block, error) { return s.findSplice(ctx, c, request) })
-			return block.GetData(), err
+		if len(request.Hash) != wire.HashSize {
+			return nil, errHashSize
+		}
+		key := blockKey{folder: request.Folder, base: wire.Sum(slices.Concat(request.Hash, request.Sources))} // No block has such a one.
+		block, err := s.serveContent(replied, conn, key, &wire.GetBlockRequest{Folder: request.Folder}, func(ctx context.Context, c *session) (*wire.Block, error) {
+			return splicer.InTurn(ctx, turns, c.device.peer.Name, func() (*wire.Block, error) { return s.findSplice(ctx, c, key, request) })
 		})
 		reply := new(wire.Splice)
-		return reply, cmp.Or(err, reply.UnmarshalVT(data))
+		return reply, cmp.Or(err, reply.UnmarshalVT(block.GetData()))
 	})
-	wire.GatewayGetPart.Handle(mux, func(replied context.Context, conn *rpc.Conn, request *wire.PartRequest) (*wire.Part, error) {
-		var part *wire.Part
-		_, err := s.getAsBlock(replied, conn, request.Folder, request.Hash, func(ctx context.Context, _ *session) (_ []byte, err error) {
+	wire.GatewayGetPart.Handle(mux, func(replied context.Context, conn *rpc.Conn, request *wire.PartRequest) (part *wire.Part, err error) {
+		if len(request.Hash) != wire.HashSize {
+			return nil, errHashSize
+		}
+		uncached := blockKey{folder: request.Folder}
+		_, err = s.serveContent(replied, conn, uncached, &wire.GetBlockRequest{Folder: request.Folder, Size: request.Length}, func(ctx context.Context, _ *session) (_ *wire.Block, err error) {
 			part, err = s.blocks.GetPart(ctx, request)
-			return part.GetData(), err
+			return &wire.Block{Data: part.GetData()}, err
 		})
 		return part, err
 	})
 }
 
-// getAsBlock has other content take its turns as a block does.
-func (s *Server) getAsBlock(replied context.Context, conn *rpc.Conn, folder uint64, hash []byte, find func(context.Context, *session) ([]byte, error)) ([]byte, error) {
-	block, err := s.getBy(replied, conn, &wire.GetBlockRequest{Folder: folder, Hash: hash}, func(ctx context.Context, c *session, _ *wire.GetBlockRequest) (*wire.Block, error) {
-		if len(hash) != wire.HashSize {
-			return nil, errHashSize
-		} else if err := c.fetches.Acquire(ctx, 1); err != nil {
-			return nil, err
-		}
-		defer c.fetches.Release(1)
-		if err := c.awaitReader(ctx); err != nil {
-			return nil, err
-		}
-		data, err := find(ctx, c)
-		return &wire.Block{Hash: hash, Data: data}, err
-	})
-	return block.GetData(), err
-}
-
-// findSplice returns one encoded, and keeps it for the folder's other members under a key that no block has.
-func (s *Server) findSplice(ctx context.Context, c *session, request *wire.GetSpliceRequest) (*wire.Block, error) {
-	key := blockKey{folder: request.Folder, base: wire.Sum(slices.Concat(request.Hash, request.Sources))}
+// findSplice returns one encoded, and keeps it for the folder's other members.
+func (s *Server) findSplice(ctx context.Context, c *session, key blockKey, request *wire.GetSpliceRequest) (*wire.Block, error) {
 	if block := s.cache.get(key); block != nil {
 		return block, nil
 	}

@@ -87,3 +87,13 @@ func TestAFileThatWasJustAcknowledgedIsFetchedBeforeOldOnes(t *testing.T) {
 		require.NoError(t, fetching.Wait())
 	})
 }
+
+func TestABlockIsReadOnlyOnceItsFetchHasHadItsTurn(t *testing.T) {
+	rpctest.Simulate(t, func(t *testing.T) {
+		c := startCluster(t, gateway.Limits{})
+		fetching, _ := c.fetchOldFiles(c.join("author", wire.Permission_WRITE, 0))
+		time.Sleep(100 * time.Millisecond)
+		require.Less(t, c.gateways[1].count("block_reads_total"), oldFiles/2)
+		require.NoError(t, fetching.Wait())
+	})
+}

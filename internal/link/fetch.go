@@ -10,7 +10,7 @@ import (
 
 // Fetch returns a whole block of about size bytes, checked against its hash. They must not be modified.
 func (c *Client) Fetch(ctx context.Context, folder uint64, hash wire.Hash, size int) ([]byte, error) {
-	request := &wire.GetBlockRequest{Folder: folder, Hash: hash[:]}
+	request := &wire.GetBlockRequest{Folder: folder, Hash: hash[:], Size: uint32(size)}
 	data, err := retry(ctx, c, folder, func(n *connection) (*[]byte, error) {
 		block, err := n.get(ctx, request, size)
 		if err != nil {
