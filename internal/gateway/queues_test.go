@@ -1,6 +1,7 @@
 package gateway_test
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"sync/atomic"
@@ -95,5 +96,61 @@ func TestABlockIsReadOnlyOnceItsFetchHasHadItsTurn(t *testing.T) {
 		time.Sleep(100 * time.Millisecond)
 		require.Less(t, c.gateways[1].count("block_reads_total"), oldFiles/2)
 		require.NoError(t, fetching.Wait())
+	})
+}
+
+func TestContentIsNotSentAgainWhileItWouldBeRefused(t *testing.T) {
+	rpctest.Simulate(t, func(t *testing.T) {
+		const small, large = 512 << 10, 2 << 20
+		c := startGateways(t, 1, gateway.Limits{})
+		d, data := c.join("writer", wire.Permission_WRITE, 0), random(large)
+		d.save(random(10))
+		c.gateways[0].upstream.stall(c.hasRole("meta"))
+		time.Sleep(5 * time.Second)
+		saving := saveMany(1, small, d)
+		saving.Go(func() error {
+			return d.Put(c.ctx, &wire.PutBlockRequest{Folder: c.folder, Blocks: []*wire.Block{blockcodec.Encode(wire.Sum(data), data)}})
+		})
+		time.Sleep(20 * time.Second)
+		require.Less(t, d.cable.sent.Load(), int64(small+large)*11/10)
+		c.gateways[0].upstream.stalled.Store(nil)
+		require.NoError(t, saving.Wait())
+		d.hears(2)
+	})
+}
+
+func TestContentWaitsForItsTurnOnANewConnection(t *testing.T) {
+	rpctest.Simulate(t, func(t *testing.T) {
+		const size = 512 << 10
+		c := startGateways(t, 1, gateway.Limits{})
+		first, later := c.join("first", wire.Permission_WRITE, 0), c.join("later", wire.Permission_WRITE, 0)
+		c.stallBlockServers(0)
+		filling := first.saveUnoffered(40)
+		c.eventually(func() bool { return c.gateways[0].count("commits_in_line") > 16 })
+		saving := saveMany(1, size, later)
+		time.Sleep(500 * time.Millisecond)
+		c.gateways[0].upstream.stalled.Store(nil)
+		require.NoError(t, errors.Join(saving.Wait(), filling.Wait()))
+		require.Less(t, later.cable.sent.Load(), int64(size*11/10))
+	})
+}
+
+func TestACommitThatWasCutOffIsOfferedToTheNextGateway(t *testing.T) {
+	rpctest.Simulate(t, func(t *testing.T) {
+		c := startCluster(t, gateway.Limits{})
+		first, moving := c.join("first", wire.Permission_WRITE, 0), c.join("moving", wire.Permission_WRITE, 1)
+		c.stallBlockServers(0)
+		c.stallBlockServers(1)
+		filling, saving := first.saveUnoffered(200), saveMany(1, 1000, moving)
+		c.eventually(func() bool {
+			return c.gateways[0].count("commits_in_line") > 16 && c.gateways[1].count("commits_in_flight") == 1
+		})
+		moving.roam()
+		c.gateways[1].stop()
+		c.eventually(func() bool { return moving.Status().Gateway == c.gateways[0].address })
+		time.Sleep(500 * time.Millisecond)
+		c.gateways[0].upstream.stalled.Store(nil)
+		require.NoError(t, errors.Join(saving.Wait(), filling.Wait()))
+		require.Zero(t, c.gateways[0].count("unoffered_total"))
 	})
 }
