@@ -114,7 +114,12 @@ func TestAPersonDoesTheirJobsInABrowser(t *testing.T) {
 	laptop.Wait()
 	require.Equal(t, []string{"first", "kept", "half"}, []string{laptop.Read("notes.txt"), laptop.Read("old/sub/kept"), laptop.Read("frame")})
 
-	t.Log("Sharing")
+	t.Log("Sharing, at a phone's width")
+	require.NoError(t, chromedp.Do(b.ctx, chromedp.EmulateViewport(360, 700)))
+	for _, page := range []string{"/", "/attention", "/search?q=o", "/f/shared/", "/f/shared/notes.txt"} {
+		b.visit(chromedp.Navigate(s.address + page))
+		b.until(`document.documentElement.scrollWidth <= 360`)
+	}
 	b.visit(click("[data-open=share]"), fill("password", "sesame"), click("[value=share]"))
 	link := firstMatch(t, `(http\S+)`, laptop.Run("link", "list").OK())
 	require.NotContains(t, b.visit(chromedp.Navigate(link)), "notes.txt")

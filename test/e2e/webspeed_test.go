@@ -4,6 +4,7 @@ import (
 	"crypto/rand"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"strings"
@@ -15,6 +16,7 @@ import (
 
 	"vouch/internal/cluster"
 	"vouch/internal/link"
+	"vouch/internal/quiet/quiethttp"
 	"vouch/internal/web/session"
 	"vouch/internal/wire"
 )
@@ -59,14 +61,17 @@ func BenchmarkWebDownload(b *testing.B) {
 	ana.read(ana.Do(request))
 	upload := time.Since(began)
 	gateway, folder, file := s.rawDevice("large")
-	front := httptest.NewTLSServer(s.routes)
-	defer front.Close()
-	secure := tab{b, &http.Client{Jar: ana.Jar, Transport: front.Client().Transport}}
-	secure.submit(200, front.URL+strings.TrimPrefix(s.invite("ana"), s.address))
+	certified := httptest.NewTLSServer(nil)
+	defer certified.Close()
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(b, err)
+	go func() { _ = quiethttp.Serve(b.Context(), quiethttp.WithTLS(listener, certified.TLS), s.routes) }()
+	front, secure := "https://"+listener.Addr().String(), tab{b, &http.Client{Jar: ana.Jar, Transport: certified.Client().Transport}}
+	secure.submit(200, front+strings.TrimPrefix(s.invite("ana"), s.address))
 	var byFront, byTLS, byGateway time.Duration
 	for b.Loop() {
 		byFront += ana.drain(address + "?download")
-		byTLS += secure.drain(front.URL + "/f/shared/large?download")
+		byTLS += secure.drain(front + "/f/shared/large?download")
 		var gets errgroup.Group
 		gets.SetLimit(8)
 		began = time.Now()

@@ -94,7 +94,7 @@ func serving(cmd *cobra.Command, usual string, oldestTLS uint16, serve func(_ co
 				return err
 			}
 			host = certifiedHost(listener.Addr().(*net.TCPAddr), cert.Leaf)
-			scheme, listener = "https", tls.NewListener(listener, &tls.Config{Certificates: []tls.Certificate{cert}, MinVersion: oldestTLS})
+			scheme, listener = "https", quiethttp.WithTLS(listener, &tls.Config{Certificates: []tls.Certificate{cert}, MinVersion: oldestTLS})
 		} else if !listener.Addr().(*net.TCPAddr).IP.IsLoopback() {
 			return cliutil.Usagef("%s is not on loopback, so passwords and tokens would cross the network in clear: add --tls-cert and --tls-key", *address)
 		}

@@ -15,9 +15,10 @@ import (
 // Serve answers on listener until ctx ends. A handler may work for as long as it needs.
 func Serve(ctx context.Context, listener net.Listener, handler http.Handler) error {
 	server := &http.Server{
-		ReadHeaderTimeout: quiet.Opening, ReadTimeout: quiet.Limit, WriteTimeout: quiet.Limit, IdleTimeout: quiet.Limit,
+		ReadHeaderTimeout: quiet.Opening, ReadTimeout: quiet.Limit, WriteTimeout: quiet.Limit, IdleTimeout: quiet.Limit, ConnContext: withGathering,
 		Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-			reply := timedReply{w}
+			conn, _ := r.Context().Value(gatheringKey{}).(*gatheringConn)
+			reply := timedReply{w, conn}
 			defer reply.extend() // What is buffered leaves after the handler has returned.
 			handler.ServeHTTP(reply, r)
 		}),
@@ -30,10 +31,15 @@ func Serve(ctx context.Context, listener net.Listener, handler http.Handler) err
 }
 
 // timedReply counts the limit from each write, so that the handler's own time is not held against the peer.
-type timedReply struct{ http.ResponseWriter }
+type timedReply struct {
+	http.ResponseWriter
+	conn *gatheringConn // Nil without WithTLS.
+}
 
 func (r timedReply) Write(data []byte) (int, error) {
-	r.extend()
+	if r.extend(); r.conn != nil && len(data) >= leastGathered {
+		return r.conn.gather(r.ResponseWriter.Write, data)
+	}
 	return r.ResponseWriter.Write(data)
 }
 
