@@ -105,8 +105,8 @@ func (a *Admin) Undo(ctx context.Context, stop *wire.Brake) (report rewind.Repor
 		return report, nil, err
 	}
 	about := fmt.Sprintf("to %s UTC, undoing only %s", time.Unix(0, stop.BeganNs-1).UTC().Format(time.DateTime+".999"), stop.Device)
-	report, err = a.Rewind(ctx, &wire.Folder{Id: stop.Folder, Name: stop.FolderName}, request, plan.Changes(), plan.Left(), about)
-	return report, plan.Left(), err
+	report, err = a.Rewind(ctx, &wire.Folder{Id: stop.Folder, Name: stop.FolderName}, request, plan, about)
+	return report, plan.Left, err
 }
 
 // SetThreshold says how many files a device may destroy in a folder. Zero is the default.

@@ -82,8 +82,8 @@ func (r *repetition) rewindAgain(ctx context.Context, order *wire.Order) error {
 	if err != nil {
 		return err
 	}
-	report, err := r.rewind(ctx, order, plan.Changes(), plan.Left(), r.first)
-	for _, step := range plan.Left() {
+	report, err := r.rewind(ctx, order, plan, r.first)
+	for _, step := range plan.Left {
 		r.tell(fmt.Sprintf("%q is left: %s", step.Path, step.Left))
 	}
 	for _, setback := range report.Setbacks {

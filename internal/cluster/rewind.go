@@ -14,42 +14,33 @@ import (
 )
 
 // PlanRewind works out every step of a rewind, and changes nothing. It notes in the request how far the log went.
-func (a *Admin) PlanRewind(ctx context.Context, request *wire.RewindRequest) (steps rewind.Plan, err error) {
+func (a *Admin) PlanRewind(ctx context.Context, request *wire.RewindRequest) (list *rewind.List, err error) {
 	if request.Through == 0 && request.Repeats == nil {
 		if request.Through, err = a.Head(ctx, &wire.Folder{Id: request.Folder}); err != nil {
 			return nil, err
 		}
 	}
-	for {
-		reply, err := a.Meta.Rewind(ctx, request)
-		if err != nil {
-			return nil, err
-		}
-		if steps = append(steps, reply.Steps...); len(reply.NextPage) == 0 {
-			return steps, nil
-		}
-		request = request.CloneVT()
-		request.Page = reply.NextPage
-	}
+	list = &rewind.List{}
+	return list, rewind.Fetch(ctx, a.Meta.Rewind, request, list.Add, nil)
 }
 
 // Rewind commits a plan's changes under the administrator's name. The audit
 // log gets what it is about, and how many files it leaves.
-func (a *Admin) Rewind(ctx context.Context, folder *wire.Folder, request *wire.RewindRequest, changes, left rewind.Plan, about string) (rewind.Report, error) {
+func (a *Admin) Rewind(ctx context.Context, folder *wire.Folder, request *wire.RewindRequest, list *rewind.List, about string) (rewind.Report, error) {
 	order := &wire.Order{Folder: folder, Action: fmt.Sprintf("rewind %q %s", folder.Name, about), Through: request.Through, Rewind: request, Author: a.author()}
-	return a.rewind(ctx, order, changes, left, nil)
+	return a.rewind(ctx, order, list, nil)
 }
 
 // rewind notes in the order each file that it leaves, by plan or by a setback.
-func (a *Admin) rewind(ctx context.Context, order *wire.Order, changes, left rewind.Plan, first *decisions.Order) (report rewind.Report, err error) {
+func (a *Admin) rewind(ctx context.Context, order *wire.Order, list *rewind.List, first *decisions.Order) (report rewind.Report, err error) {
 	spared := slices.Clone(order.Spared)
-	for _, step := range left {
+	for _, step := range list.Left {
 		if step.Spared != 0 {
 			spared = append(spared, step.Spared)
 		}
 	}
 	err = a.ordered(ctx, order, func() (_ string, err error) {
-		report, err = changes.Apply(func(ops []*wire.Op) ([]*wire.Outcome, error) {
+		commit := func(ops []*wire.Op) ([]*wire.Outcome, error) {
 			outcomes, err := a.recommit(ctx, order, ops, first)
 			for i, outcome := range outcomes {
 				if outcome.Result != wire.Outcome_APPLIED && outcome.Result != wire.Outcome_MERGED {
@@ -57,13 +48,14 @@ func (a *Admin) rewind(ctx context.Context, order *wire.Order, changes, left rew
 				}
 			}
 			return outcomes, err
-		}, nil)
+		}
+		report, err = list.Apply(func(page rewind.Plan, _ bool) (rewind.Report, error) { return page.Apply(commit) }, nil)
 		if err == nil && first == nil {
 			_ = a.noteBeginning(ctx, order) // The time of its logging will do, and it must be logged.
 		}
 		slices.Sort(spared)
 		order.Spared = slices.Compact(spared)
-		return fmt.Sprintf(": %d of %d changes made as planned, %d left", report.Made, report.Planned, len(left)), err
+		return fmt.Sprintf(": %d of %d changes made as planned, %d left", report.Made, report.Planned, len(list.Left)), err
 	})
 	return report, err
 }

@@ -24,7 +24,7 @@ func (a *Admin) putBackStraddlers(ctx context.Context, beganNs int64, tell func(
 		}
 		report, err := plan.Apply(func(ops []*wire.Op) ([]*wire.Outcome, error) {
 			return a.recommit(ctx, &wire.Order{Folder: folder}, ops, nil)
-		}, nil)
+		})
 		if err != nil || len(report.Setbacks) > 0 { // A block that the backup lacks must not stop a restore.
 			tell(fmt.Sprintf("Files that left %q during the backup may be only in its history. Look for them with 'vouch log'.", folder.Name))
 		} else if len(plan) > 0 {

@@ -21,10 +21,13 @@ const (
 
 // preview is kept, so that what gets applied is exactly what was shown, and only once.
 type preview struct {
-	ID, About     string
-	Device        string
-	Folder        *wire.Folder
-	Changes, Left rewind.Plan
+	ID, About    string
+	Device       string
+	Folder       *wire.Folder
+	*rewind.List // With totals and unplanned, set before planned is closed.
+	totals       []total
+	unplanned    error
+	planned      chan struct{}
 
 	request       *wire.RewindRequest
 	once          sync.Once
@@ -50,22 +53,46 @@ type total struct {
 }
 
 // totals counts each change once, by its last op: an earlier one only moves the file or makes way for it.
-func totals(changes rewind.Plan) []total {
+func totals(list *rewind.List) ([]total, error) {
 	all := []total{{What: "restored"}, {What: "deleted"}, {What: "moved back"}, {What: "with attributes restored"}}
 	rows := map[wire.Op_Verb]int{wire.Op_DELETE: 1, wire.Op_MOVE: 2, wire.Op_SET_ATTRIBUTES: 3}
-	for _, step := range changes {
-		all[rows[step.Ops[len(step.Ops)-1].Verb]].Files++
+	for page, err := range list.From(0) {
+		if err != nil {
+			return nil, err
+		}
+		for _, step := range page {
+			all[rows[step.Ops[len(step.Ops)-1].Verb]].Files++
+		}
 	}
-	return all
+	return all, nil
 }
 
 // page shows the totals, and the changes from one position on. Files that are left are all named.
-func (p *preview) page(from int) view {
-	from = min(max(from, 0), len(p.Changes))
-	to := min(from+shownRows, len(p.Changes))
+func (p *preview) page(from int) (view, error) {
+	from = min(max(from, 0), p.Changes)
+	var shown rewind.Plan
+	for page, err := range p.From(from) {
+		if err != nil {
+			return nil, err
+		} else if shown = append(shown, page[:min(len(page), shownRows-len(shown))]...); len(shown) == shownRows {
+			break
+		}
+	}
 	return view{
-		"Preview": p, "Totals": totals(p.Changes), "Shown": p.Changes[from:to],
-		"First": from + 1, "Last": to, "Earlier": max(0, from-shownRows),
+		"Preview": p, "Totals": p.totals, "Shown": shown,
+		"First": from + 1, "Last": from + len(shown), "Earlier": max(0, from-shownRows),
+	}, nil
+}
+
+// isPlanned waits a while. It is false if the plan is still being made, or could not be.
+func (p *preview) isPlanned(ctx context.Context) (bool, error) {
+	ctx, cancel := context.WithTimeout(ctx, pageTimeout/3)
+	defer cancel()
+	select {
+	case <-p.planned:
+		return p.unplanned == nil, p.unplanned
+	case <-ctx.Done():
+		return false, nil
 	}
 }
 
@@ -86,27 +113,36 @@ func (c *console) previewRewind(ctx context.Context, r *http.Request) (next stri
 	if err != nil || to.Year() < 2000 || to.After(time.Now()) {
 		return "", rpc.Errorf(rpc.Invalid, "%q is not a past date and time.", r.FormValue("to"))
 	}
-	p := &preview{ID: rand.Text(), Folder: folder, About: "to " + to.Format(time.DateTime+".999") + " UTC", started: make(chan struct{}), done: make(chan struct{})}
+	p := &preview{ID: rand.Text(), Folder: folder, About: "to " + to.Format(time.DateTime+".999") + " UTC", planned: make(chan struct{}), started: make(chan struct{}), done: make(chan struct{})}
 	if p.Device = typed(r, "device"); p.Device != "" {
 		p.About += ", undoing only " + p.Device
 	}
 	p.request = &wire.RewindRequest{Folder: folder.Id, ToTimeNs: to.UnixNano(), Device: p.Device}
-	plan, err := c.admin.PlanRewind(ctx, p.request)
-	if err != nil {
+	go func() { // A large one outlasts its request.
+		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), rewindTimeout)
+		defer cancel()
+		if p.List, p.unplanned = c.admin.PlanRewind(ctx, p.request); p.unplanned == nil {
+			p.totals, p.unplanned = totals(p.List)
+		}
+		close(p.planned)
+	}()
+	if _, err := p.isPlanned(ctx); err != nil {
 		return "", err
 	}
-	p.Changes, p.Left = plan.Changes(), plan.Left()
 	c.previews[c.door.lastRole(r)].Add(p.ID, p)
 	return "/preview?preview=" + p.ID, nil
 }
 
-func (c *console) previewPage(_ context.Context, r *http.Request) (any, error) {
+func (c *console) previewPage(ctx context.Context, r *http.Request) (any, error) {
 	p, err := c.keptPreview(r)
 	if err != nil {
 		return nil, err
 	}
+	if planned, err := p.isPlanned(ctx); !planned {
+		return view{"Preview": p, "Planning": true}, err
+	}
 	from, _ := strconv.Atoi(r.FormValue("from")) // Anything else starts at the beginning.
-	return p.page(from), nil
+	return p.page(from)
 }
 
 func (c *console) keptPreview(r *http.Request) (*preview, error) {
@@ -123,12 +159,15 @@ func (c *console) rewind(ctx context.Context, r *http.Request) (next string, _ e
 	if err != nil {
 		return "", err
 	}
+	if planned, err := p.isPlanned(ctx); !planned {
+		return "/preview?preview=" + p.ID, err
+	}
 	p.once.Do(func() {
 		close(p.started)
 		go func() { // Closing the tab must not leave half a rewind.
 			ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), rewindTimeout)
 			defer cancel()
-			p.report, p.err = c.admin.Rewind(ctx, p.Folder, p.request, p.Changes, p.Left, p.About)
+			p.report, p.err = c.admin.Rewind(ctx, p.Folder, p.request, p.List, p.About)
 			close(p.done)
 		}()
 	})

@@ -36,7 +36,7 @@ const (
 	CallLog         socket.Call[LogRequest, socket.None]        = "log pages" // Its output is a gob stream of []Version.
 	CallCat         socket.Call[RevisionRequest, socket.None]   = "cat"
 	CallRestore     socket.Call[RevisionRequest, socket.None]   = "restore"
-	CallPlanRewind  socket.Call[RewindRequest, Plan]            = "preview rewind"
+	CallPlanRewind  socket.Call[RewindRequest, socket.None]     = "rewind pages" // Its output is a gob stream of Plan.
 	CallRewind      socket.Call[Plan, rewind.Report]            = "apply rewind"
 	CallAccept      socket.Call[string, socket.None]            = "accept"
 	CallAcceptMarks socket.Call[string, socket.None]            = "accept marks"
@@ -92,11 +92,12 @@ func (d *Device) calls() socket.Mux {
 		pages := gob.NewEncoder(s)
 		return d.Log(ctx, request, func(page []Version) { _ = pages.Encode(page) }, s.Progress) // A hang-up cancels the call.
 	})
-	query(d, mux, CallPlanRewind, func(ctx context.Context, request RewindRequest, _ *socket.Stream) (Plan, error) {
-		return d.PlanRewind(ctx, request)
+	order(d, mux, CallPlanRewind, func(ctx context.Context, request RewindRequest, s *socket.Stream) error {
+		pages := gob.NewEncoder(s)
+		return d.PlanRewind(ctx, request, func(page Plan) error { return pages.Encode(page) }, s.Progress)
 	})
-	query(d, mux, CallRewind, func(ctx context.Context, plan Plan, s *socket.Stream) (rewind.Report, error) {
-		return d.Rewind(ctx, plan, s.Progress)
+	query(d, mux, CallRewind, func(ctx context.Context, plan Plan, _ *socket.Stream) (rewind.Report, error) {
+		return d.Rewind(ctx, plan)
 	})
 	query(d, mux, CallScrub, func(ctx context.Context, _ socket.None, s *socket.Stream) (report.Scrub, error) {
 		return d.core.Scrub(ctx, s.Progress)

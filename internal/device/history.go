@@ -153,7 +153,7 @@ func (d *Device) restore(ctx context.Context, named report.Named, id string) err
 		rand.Read(deletion.Id)
 		ops = []*wire.Op{deletion, op}
 	}
-	report, err := d.Rewind(ctx, Plan{at.folder, rewind.Plan{{Ops: ops}}}, nil)
+	report, err := d.Rewind(ctx, Plan{Folder: at.folder, Steps: rewind.Plan{{Ops: ops}}})
 	if err == nil && len(report.Setbacks) > 0 {
 		err = fmt.Errorf("%s %s", path, report.Setbacks[0].Why)
 	}
@@ -184,46 +184,51 @@ type RewindRequest struct {
 	Device string    // If set, undo only what this device did.
 }
 
-// Plan is a rewind that has been worked out but not made.
+// Plan is a page of a rewind that has been worked out but not made.
 type Plan struct {
 	Folder uint64
 	Steps  rewind.Plan // Their paths start with the folder's name.
+	Anew   bool        // As a rewind.Sink takes it.
+	More   bool        // Another is to be made after it.
 }
 
 // PlanRewind works out a rewind, and changes nothing.
-func (d *Device) PlanRewind(ctx context.Context, request RewindRequest) (Plan, error) {
+func (d *Device) PlanRewind(ctx context.Context, request RewindRequest, use func(Plan) error, progress report.Progress) error {
 	at, err := d.locate(request.Path)
 	if err != nil {
-		return Plan{}, err
+		return err
 	}
 	// This fails if the device is offline, where Wait would wait for ever.
 	if _, err := d.syncer.Heads(ctx, &wire.HeadsRequest{Folders: []uint64{at.folder}}); err != nil {
-		return Plan{}, err
+		return err
 	}
 	if err := d.sendFirst(ctx, at); err != nil {
-		return Plan{}, err
+		return err
 	}
 	question := &wire.RewindRequest{Folder: at.folder, Path: at.rest, Device: request.Device, Asker: d.Name()}
 	if !request.To.IsZero() {
 		question.ToTimeNs = max(request.To.UnixNano(), 1)
 	}
-	steps, err := d.syncer.Rewind(ctx, question)
-	if _, absent := d.core.Inspect(request.Path); err == nil && len(steps) == 0 && absent != nil {
+	empty := true
+	err = rewind.Fetch(ctx, d.syncer.Rewind, question, func(page rewind.Plan, anew bool) error {
+		for _, step := range page {
+			step.Path, empty = []byte(at.pathOf(step.Path)), false
+		}
+		return use(Plan{Folder: at.folder, Steps: page, Anew: anew})
+	}, progress)
+	if _, absent := d.core.Inspect(request.Path); err == nil && empty && absent != nil {
 		err = d.Log(ctx, LogRequest{Path: request.Path, Last: 1}, func([]Version) {}, nil) // A mistyped path must not pass for one with nothing to undo.
 	}
-	for _, step := range steps {
-		step.Path = []byte(at.pathOf(step.Path))
-	}
-	return Plan{at.folder, steps}, err
+	return err
 }
 
-// Rewind commits a plan, and returns once its effect can be read here.
-func (d *Device) Rewind(ctx context.Context, plan Plan, progress report.Progress) (rewind.Report, error) {
+// Rewind commits a page of a plan. With the last, it returns once their effect can be read here.
+func (d *Device) Rewind(ctx context.Context, plan Plan) (rewind.Report, error) {
 	report, err := plan.Steps.Apply(func(ops []*wire.Op) ([]*wire.Outcome, error) {
 		d.core.ExpectRestore(plan.Folder, ops)
 		return d.syncer.Recommit(ctx, plan.Folder, ops)
-	}, progress)
-	if err != nil {
+	})
+	if err != nil || plan.More {
 		return report, err
 	}
 	return report, d.waitIn(ctx, plan.Folder)

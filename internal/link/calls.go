@@ -77,20 +77,9 @@ func (c *Client) History(ctx context.Context, request *wire.HistoryRequest) (*wi
 	}
 }
 
-// Rewind returns all the steps that would bring back an earlier state. It changes nothing.
-func (c *Client) Rewind(ctx context.Context, request *wire.RewindRequest) ([]*wire.RewindStep, error) {
-	request = request.CloneVT()
-	var steps []*wire.RewindStep
-	for {
-		reply, err := call(ctx, c, wire.GatewayRewind, request)
-		if err != nil {
-			return nil, err
-		}
-		steps = append(steps, reply.Steps...)
-		if request.Page = reply.NextPage; len(request.Page) == 0 {
-			return steps, nil
-		}
-	}
+// Rewind returns a page of the steps that would bring back an earlier state. It changes nothing.
+func (c *Client) Rewind(ctx context.Context, request *wire.RewindRequest) (*wire.RewindReply, error) {
+	return call(ctx, c, wire.GatewayRewind, request)
 }
 
 // Report tells the administrators of damage found on this device.

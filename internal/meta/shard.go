@@ -27,6 +27,7 @@ type shardMachine struct {
 	applied   uint64 // A position in the log that every view shows.
 	running   runningClock
 	resign    context.CancelFunc // Set while this server leads.
+	term      context.Context    // Ended by that.
 	followers map[*rpc.Conn]*follower
 	uncounted []*wire.FolderCommit
 
@@ -151,11 +152,24 @@ func (m *shardMachine) Leading(leading bool) {
 	}
 	if leading {
 		m.reign.renew()
-		var term context.Context
-		term, m.resign = context.WithCancel(context.Background())
+		term, resign := context.WithCancel(context.Background())
+		m.term, m.resign = term, resign
 		go func() { _ = every(term, heartbeatInterval, m.heartbeat) }()
 		go m.lapseLocks(term)
 	}
+}
+
+// leadership returns what ends when this server stops leading, or nil if it does not lead.
+func (m *shardMachine) leadership() context.Context {
+	if m == nil {
+		return nil
+	}
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if m.resign == nil {
+		return nil
+	}
+	return m.term
 }
 
 func (m *shardMachine) notLeading() error {

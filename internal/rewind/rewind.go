@@ -3,13 +3,12 @@
 package rewind
 
 import (
-	"fmt"
 	"slices"
 
 	"vouch/internal/wire"
 )
 
-// Plan is a rewind's steps, in the order of their ops.
+// Plan is a rewind's steps, or a page of them, in the order of their ops.
 type Plan []*wire.RewindStep
 
 // Changes returns the steps that change something.
@@ -46,23 +45,21 @@ var setbacks = map[wire.Outcome_Result]string{
 	wire.Outcome_REFUSED:       "was refused: ",
 }
 
-// Apply commits the changes, as many at a time as fit. progress may be nil.
-func (p Plan) Apply(commit func([]*wire.Op) ([]*wire.Outcome, error), progress func(done, total int64)) (Report, error) {
+// Apply commits the changes, as many at a time as fit.
+func (p Plan) Apply(commit func([]*wire.Op) ([]*wire.Outcome, error)) (Report, error) {
 	rest := p.Changes()
 	report := Report{Planned: len(rest)}
 	for len(rest) > 0 {
 		ops, steps := rest.nextCommit()
 		outcomes, err := commit(ops)
-		if err != nil { // A commit that was not answered may have been made.
-			return report, fmt.Errorf("stopped with %d of %d changes known to be made: %w", report.Made, report.Planned, err)
+		if err != nil {
+			return report, err
 		}
 		for _, step := range rest[:steps] {
 			report.add(step, outcomes[:len(step.Ops)])
 			outcomes = outcomes[len(step.Ops):]
 		}
-		if rest = rest[steps:]; progress != nil {
-			progress(int64(report.Planned-len(rest)), int64(report.Planned))
-		}
+		rest = rest[steps:]
 	}
 	return report, nil
 }

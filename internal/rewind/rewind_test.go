@@ -25,13 +25,13 @@ func TestAReportCountsOnlyWhatWasMade(t *testing.T) {
 		}
 		outcomes[7].Result = wire.Outcome_DROPPED
 		return outcomes, nil
-	}, nil)
+	})
 	require.ErrorIs(t, err, down)
 	require.Equal(t, Report{Planned: 1024, Made: 511, Setbacks: []Setback{{[]byte{3}, setbacks[wire.Outcome_DROPPED]}}}, report)
 }
 
 func TestAPlanThatOnlyLeavesFilesCommitsNothing(t *testing.T) {
-	report, err := Plan{{Left: "why"}}.Apply(nil, nil)
+	report, err := Plan{{Left: "why"}}.Apply(nil)
 	require.NoError(t, err)
 	require.Zero(t, report)
 }

@@ -924,10 +924,14 @@ func (x *RewindRequest) GetRepeats() *Undoing {
 }
 
 type RewindReply struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Steps         []*RewindStep          `protobuf:"bytes,1,rep,name=steps,proto3" json:"steps,omitempty"`
-	NextPage      []byte                 `protobuf:"bytes,2,opt,name=next_page,json=nextPage,proto3" json:"next_page,omitempty"`
-	DeviceSeen    bool                   `protobuf:"varint,3,opt,name=device_seen,json=deviceSeen,proto3" json:"device_seen,omitempty"` // On the first page: the named device, or administrator, has revisions since the time.
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Steps      []*RewindStep          `protobuf:"bytes,1,rep,name=steps,proto3" json:"steps,omitempty"`
+	NextPage   []byte                 `protobuf:"bytes,2,opt,name=next_page,json=nextPage,proto3" json:"next_page,omitempty"`
+	DeviceSeen bool                   `protobuf:"varint,3,opt,name=device_seen,json=deviceSeen,proto3" json:"device_seen,omitempty"` // On the first page: the named device, or administrator, has revisions since the time.
+	// A page may be empty and not the last. While the plan is being made, these say how far it has got.
+	Done          uint64   `protobuf:"varint,60,opt,name=done,proto3" json:"done,omitempty"`
+	Total         uint64   `protobuf:"varint,61,opt,name=total,proto3" json:"total,omitempty"`
+	LaterPages    [][]byte `protobuf:"bytes,62,rep,name=later_pages,json=laterPages,proto3" json:"later_pages,omitempty"` // Some from next_page on, which may be asked for at once.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -981,6 +985,27 @@ func (x *RewindReply) GetDeviceSeen() bool {
 		return x.DeviceSeen
 	}
 	return false
+}
+
+func (x *RewindReply) GetDone() uint64 {
+	if x != nil {
+		return x.Done
+	}
+	return 0
+}
+
+func (x *RewindReply) GetTotal() uint64 {
+	if x != nil {
+		return x.Total
+	}
+	return 0
+}
+
+func (x *RewindReply) GetLaterPages() [][]byte {
+	if x != nil {
+		return x.LaterPages
+	}
+	return nil
 }
 
 // RewindStep is what becomes of one file. It has ops, a reason why it is left, or both.
@@ -1287,12 +1312,16 @@ const file_folder_proto_rawDesc = "" +
 	"\x05asker\x18< \x01(\tR\x05asker\x12\x19\n" +
 	"\athrough\x18\x96\x01 \x01(\x04R\athrough\x12\x17\n" +
 	"\x06spared\x18\x97\x01 \x03(\x06R\x06spared\x12)\n" +
-	"\arepeats\x18\xbe\x01 \x01(\v2\x0e.vouch.UndoingR\arepeats\"t\n" +
+	"\arepeats\x18\xbe\x01 \x01(\v2\x0e.vouch.UndoingR\arepeats\"\xbf\x01\n" +
 	"\vRewindReply\x12'\n" +
 	"\x05steps\x18\x01 \x03(\v2\x11.vouch.RewindStepR\x05steps\x12\x1b\n" +
 	"\tnext_page\x18\x02 \x01(\fR\bnextPage\x12\x1f\n" +
 	"\vdevice_seen\x18\x03 \x01(\bR\n" +
-	"deviceSeen\"\x9e\x01\n" +
+	"deviceSeen\x12\x12\n" +
+	"\x04done\x18< \x01(\x04R\x04done\x12\x14\n" +
+	"\x05total\x18= \x01(\x04R\x05total\x12\x1f\n" +
+	"\vlater_pages\x18> \x03(\fR\n" +
+	"laterPages\"\x9e\x01\n" +
 	"\n" +
 	"RewindStep\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\fR\x04path\x12\x18\n" +

@@ -243,6 +243,6 @@ func rewindAsAdministrator(t *testing.T, bed *testbed.Bed, to time.Time) {
 	request := &wire.RewindRequest{Folder: folder.Id, ToTimeNs: to.UnixNano()}
 	plan, err := admin.PlanRewind(t.Context(), request)
 	require.NoError(t, err)
-	_, err = admin.Rewind(t.Context(), folder, request, plan.Changes(), plan.Left(), "in a test")
+	_, err = admin.Rewind(t.Context(), folder, request, plan, "in a test")
 	require.NoError(t, err)
 }

@@ -196,7 +196,7 @@ func TestRepeatedRewindsKnowEachOtherByTheirFirstAuthorAndTime(t *testing.T) {
 		request := &wire.RewindRequest{Folder: folder.Id, ToTimeNs: toNs, Device: device}
 		plan, err := admin.PlanRewind(t.Context(), request)
 		require.NoError(t, err)
-		_, err = admin.Rewind(t.Context(), folder, request, plan.Changes(), plan.Left(), "in a test")
+		_, err = admin.Rewind(t.Context(), folder, request, plan, "in a test")
 		require.NoError(t, err)
 		page, err := admin.Meta.Snapshot(t.Context(), &wire.SnapshotRequest{Folder: folder.Id})
 		require.NoError(t, err)

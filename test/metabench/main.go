@@ -4,6 +4,7 @@
 //	go run ./test/metabench faults             latency beside a dead or slow server
 //	go run ./test/metabench data               behaviour as history grows
 //	go run ./test/metabench features           large folders and large fleets
+//	go run ./test/metabench rewind             undoing damage to a whole folder
 package main
 
 import (
@@ -19,7 +20,7 @@ import (
 func main() {
 	root := &cobra.Command{Use: "metabench", SilenceUsage: true}
 	root.PersistentFlags().String("dir", os.TempDir(), "where to keep data during the run")
-	root.AddCommand(costCommand(), faultsCommand(), dataCommand(), featuresCommand(), serveCommand())
+	root.AddCommand(costCommand(), faultsCommand(), dataCommand(), featuresCommand(), rewindCommand(), serveCommand())
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	err := root.ExecuteContext(ctx)
 	stop()

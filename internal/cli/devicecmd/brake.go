@@ -13,6 +13,7 @@ import (
 	"vouch/internal/cli/cliutil"
 	"vouch/internal/device"
 	"vouch/internal/device/rules/report"
+	"vouch/internal/rewind"
 )
 
 func approveCommand() *cobra.Command {
@@ -172,18 +173,18 @@ func offerUndo(cmd *cobra.Command, at target, d device.Decision, undo bool) erro
 	if d.Through == 0 {
 		return nil
 	}
-	rewind := rewindLine(at, d, d.Began)
+	later := rewindLine(at, d, d.Began)
 	tell(cmd, "%s in the folder reached the others before the brake came on, beginning at %s.", count(int(d.Through), "harmful change"), formatTime(d.Began))
 	if !undo && !cliutil.Offer(cmd, fmt.Sprintf("Undo all that this device has done in %s since then?", cliutil.Text(at.path))) {
-		tell(cmd, "To undo those in %s:\n%s", cliutil.Text(at.path), rewind)
+		tell(cmd, "To undo those in %s:\n%s", cliutil.Text(at.path), later)
 		return nil
 	}
-	plan, err := ask(cmd, at.state, device.CallPlanRewind, device.RewindRequest{Path: at.path, To: d.Began.Add(-1), Device: d.Device})
+	plan, err := planRewind(cmd, at, device.RewindRequest{Path: at.path, To: d.Began.Add(-1), Device: d.Device})
 	if err != nil {
-		return fmt.Errorf("%w\nTo undo them later:\n%s", err, rewind)
+		return fmt.Errorf("%w\nTo undo them later:\n%s", err, later)
 	}
-	if left := plan.Steps.Left(); len(left) > 0 {
-		if err := printPlan(cmd, false, left); err != nil {
+	if len(plan.Left) > 0 {
+		if err := printPlan(cmd, false, &rewind.List{Left: plan.Left}); err != nil {
 			return err
 		}
 	}

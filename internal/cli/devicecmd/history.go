@@ -7,13 +7,13 @@ import (
 	"fmt"
 	"io"
 	"slices"
-	"time"
 
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
 	"vouch/internal/cli/cliutil"
 	"vouch/internal/device"
+	"vouch/internal/device/front/socket"
 	"vouch/internal/device/rules/report"
 	"vouch/internal/rewind"
 	"vouch/internal/wire"
@@ -52,18 +52,22 @@ func logCommand() *cobra.Command {
 	return cmd
 }
 
-// readLog uses each page as it comes, since a folder may have millions of revisions.
 func readLog(cmd *cobra.Command, at target, last int, use func([]device.Version) error) error {
+	return readPages(cmd, at, device.CallLog, device.LogRequest{Path: at.path, Last: last}, humanize.Comma, use)
+}
+
+// readPages uses each page as it comes, since a folder may have millions of revisions.
+func readPages[Request, Page any](cmd *cobra.Command, at target, call socket.Call[Request, socket.None], request Request, unit func(int64) string, use func(Page) error) error {
 	pages, sink := io.Pipe()
 	defer pages.Close()
 	go func() {
-		_, err := askInto(cmd, sink, at.state, device.CallLog, device.LogRequest{Path: at.path, Last: last}, humanize.Comma)
-		sink.CloseWithError(cmp.Or(err, errEndOfLog))
+		_, err := askInto(cmd, sink, at.state, call, request, unit)
+		sink.CloseWithError(cmp.Or(err, errLastPage))
 	}()
 	for decoder := gob.NewDecoder(pages); ; {
-		var page []device.Version
+		var page Page
 		err := decoder.Decode(&page)
-		if errors.Is(err, errEndOfLog) {
+		if errors.Is(err, errLastPage) {
 			return nil
 		} else if err == nil {
 			err = use(page)
@@ -74,7 +78,7 @@ func readLog(cmd *cobra.Command, at target, last int, use func([]device.Version)
 	}
 }
 
-var errEndOfLog = errors.New("the log has ended")
+var errLastPage = errors.New("the pages have ended")
 
 func revisionFlag(cmd *cobra.Command) *string {
 	id := cmd.Flags().StringP("revision", "r", "", "the revision's `id` from vouch log, or its first digits")
@@ -144,136 +148,29 @@ bring back a deleted file or directory as it was just before the deletion.`,
 			_, err := ask(cmd, at.state, device.CallRestore, device.RevisionRequest{Path: at.path, Revision: *revision})
 			return err
 		}
-		plan, err := ask(cmd, at.state, device.CallPlanRewind, device.RewindRequest{Path: at.path})
+		plan, err := planRewind(cmd, at, device.RewindRequest{Path: at.path})
 		// A directory that everyone else has lost stays here if it holds an ignored file.
-		bringsBack := slices.ContainsFunc(plan.Steps, func(s *wire.RewindStep) bool {
-			return string(s.Path) == at.path && len(s.Ops) > 0 && s.Ops[0].Kind == wire.Kind_DIRECTORY
-		})
+		bringsBack := false
+		for page, unread := range plan.From(0) {
+			err = cmp.Or(err, unread)
+			if bringsBack = slices.ContainsFunc(page, func(s *wire.RewindStep) bool {
+				return string(s.Path) == at.path && s.Ops[0].Kind == wire.Kind_DIRECTORY
+			}); bringsBack {
+				break
+			}
+		}
 		if !bringsBack && exists(at.mounted(at.path)) && at.linkAbove(at.path) == "" {
 			return cliutil.Usagef("%s is not deleted: name a --revision from `vouch log`, or use `vouch rewind`", at.path)
 		} else if err != nil {
 			return err
 		}
-		if len(plan.Steps) == 0 {
+		if plan.IsEmpty() {
 			return fmt.Errorf("no deletion of %s is on record", at.path)
 		}
-		for _, step := range plan.Steps.Left() {
+		for _, step := range plan.Left {
 			tell(cmd, "%s: %s", cliutil.Text(string(step.Path)), cliutil.Text(step.Left))
 		}
 		return applyPlan(cmd, at, plan)
 	})
 	return cmd
-}
-
-func rewindCommand() *cobra.Command {
-	cmd := &cobra.Command{
-		Use:   "rewind FOLDER --to TIME [--device NAME]",
-		Short: "Take a folder or a directory back to an earlier time",
-		Long: `Take a folder, or a directory in it, back to an earlier time. It lists the changes
-and asks before making them. A rewind adds revisions and erases none, so another can undo it.
-It also lists each file that it cannot put back as it was, and says why.
-
-TIME is RFC 3339, a local "2027-01-05 14:30" or "2027-01-05", or an age such as 90m or 3d.`,
-		Example: `  vouch rewind shared --to 2h
-  vouch rewind shared --to "2027-01-05 09:00" --device laptop7 --yes`,
-		Args: cobra.ExactArgs(1),
-	}
-	to := cmd.Flags().String("to", "", "the `time` to go back to")
-	_ = cmd.MarkFlagRequired("to")
-	only := cmd.Flags().String("device", "", "undo only what the device with this `name` did")
-	yes := cmd.Flags().BoolP("yes", "y", false, "make the changes without asking")
-	dryRun := cmd.Flags().BoolP("dry-run", "n", false, "only list the changes")
-	cmd.MarkFlagsMutuallyExclusive("yes", "dry-run")
-	asJSON := cliutil.JSONFlag(cmd)
-	cmd.RunE = eachPath(func(cmd *cobra.Command, at target) error {
-		when, err := cliutil.ParseTime(*to, time.Now())
-		if err != nil {
-			return cliutil.Usagef("--to: %w", err)
-		}
-		if time.Until(when) > time.Minute { // The servers' clocks may be a little ahead.
-			return cliutil.Usagef("--to: %s is in the future", formatTime(when))
-		}
-		if cmd.Flags().Changed("device") && *only == "" {
-			return cliutil.Usagef("--device is empty: name a device, or leave it out to undo everyone's changes")
-		}
-		plan, err := ask(cmd, at.state, device.CallPlanRewind, device.RewindRequest{Path: at.path, To: when, Device: *only})
-		if err != nil {
-			return err
-		}
-		if err := printPlan(cmd, *asJSON, plan.Steps); err != nil {
-			return err
-		}
-		changes := len(plan.Steps.Changes())
-		switch {
-		case len(plan.Steps) == 0:
-			tell(cmd, "Nothing to undo since %s.", formatTime(when))
-			return nil
-		case *dryRun:
-			tellLeft(cmd, plan.Steps)
-			return nil
-		case changes == 0:
-			tellLeft(cmd, plan.Steps)
-			return errTainted(plan.Steps)
-		}
-		if !*yes && !cliutil.Confirm(cmd, fmt.Sprintf("Make %s, going back to %s?", count(changes, "change"), formatTime(when))) {
-			return errors.New("nothing was changed: answer y, or pass --yes")
-		}
-		return applyPlan(cmd, at, plan)
-	})
-	return cmd
-}
-
-// printPlan lists the files that are left last, where a long list does not hide them.
-func printPlan(cmd *cobra.Command, asJSON bool, plan rewind.Plan) error {
-	type row struct {
-		Path   string `json:"path"`
-		Change string `json:"change"`
-		Left   string `json:"left,omitempty"`
-	}
-	var whole, left []row
-	for _, step := range plan {
-		if r := (row{string(step.Path), step.Summary, step.Left}); r.Left == "" {
-			whole = append(whole, r)
-		} else {
-			left = append(left, r)
-		}
-	}
-	return cliutil.PrintList(cmd.OutOrStdout(), asJSON, append(whole, left...), []string{"CHANGE", "PATH"}, func(r row) []string {
-		if r.Left != "" {
-			r.Change += " (" + r.Left + ")"
-		}
-		return []string{r.Change, r.Path}
-	})
-}
-
-func tellLeft(cmd *cobra.Command, plan rewind.Plan) {
-	if left := len(plan.Left()); left > 0 {
-		tell(cmd, "%s above cannot be put back whole. See `vouch log PATH` and `vouch restore`.", count(left, "file"))
-	}
-}
-
-func errTainted(plan rewind.Plan) error {
-	if tainted := len(plan.Tainted()); tainted > 0 {
-		return fmt.Errorf("%s may still hold what was to be undone, under a colleague's save or a lock", count(tainted, "file"))
-	}
-	return nil
-}
-
-func applyPlan(cmd *cobra.Command, at target, plan device.Plan) error {
-	report, err := askInto(cmd, io.Discard, at.state, device.CallRewind, plan, humanize.Comma)
-	if err != nil {
-		return err
-	}
-	for _, setback := range report.Setbacks {
-		tell(cmd, "%s: %s", cliutil.Text(string(setback.Path)), cliutil.Text(setback.Why))
-	}
-	tell(cmd, "Made %s.", count(report.Made, "change"))
-	if report.Already > 0 {
-		tell(cmd, "Someone else had made %s since the list.", count(report.Already, "change"))
-	}
-	tellLeft(cmd, plan.Steps)
-	if len(report.Setbacks) > 0 {
-		return fmt.Errorf("%s could not be made as planned", count(len(report.Setbacks), "change"))
-	}
-	return errTainted(plan.Steps)
 }

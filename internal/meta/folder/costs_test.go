@@ -33,7 +33,6 @@ func TestAQuestionAboutLittleIsAnsweredWithLittle(t *testing.T) {
 		require.Len(t, reply.Revisions, want, "%v", request)
 	}
 
-	changes, _, err := view{w.View(), testFolder}.changesIn(undo.Scope{}, []byte("notes"))
-	require.NoError(t, err)
-	require.Len(t, changes, 3, "the file and both directories")
+	touched := view{w.View(), testFolder}.touchedIn(undo.Scope{}, []byte("notes"), Effort{Files: 3, Revisions: 1000})
+	require.Len(t, touched.files, 3, "the file and both directories")
 }

@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"vouch/internal/meta/folder/undo"
 	"vouch/internal/meta/formats"
 	"vouch/internal/wire"
 )
@@ -156,23 +155,30 @@ func (t target) spareLocked(asker string) {
 	}
 	above, at := t.directoriesAbove(locks), map[placeName]*wire.Lock{}
 	for _, lock := range locks {
-		at[placeName{lock.Place.Directory, string(lock.Place.Name)}] = lock
+		at[nameOf(lock.Place)] = lock
 	}
-	lockAt := func(p *wire.Place) *wire.Lock { return at[placeName{p.GetDirectory(), string(p.GetName())}] }
 	for _, c := range t.changes {
-		moves, lock := !c.Want.GetPlace().EqualVT(c.now.Place), lockAt(c.Want.GetPlace())
+		var lock *wire.Lock
+		moves := !wanted(c) || c.moves()
 		switch {
-		case isDirectory(c.now) && moves && above[c.now.File] != nil:
-			lock = above[c.now.File]
-		case !c.now.Deleted && lockAt(c.now.Place) != nil:
-			lock = lockAt(c.now.Place)
+		case c.has(aDirectory) && moves && above[c.file] != nil:
+			lock = above[c.file]
+		case !c.has(isDeleted) && at[c.at] != nil:
+			lock = at[c.at]
+		case wanted(c):
+			lock = at[c.to]
 		}
-		switch {
+		switch tainted := !wanted(c) || c.has(isDeleted|newContent); {
 		case lock == nil:
-		case c.now.Deleted:
-			c.Result = undo.Result{Left: "its name is locked by " + wire.Author(lock.User, lock.Device), Tainted: true}
-		case moves || !undo.SameContent(c.now, c.Want) || !undo.SameAttributes(c.now, c.Want):
-			c.Result = undo.Result{Want: asItIs(c.now), Left: lockedBy(lock, c.now), Tainted: c.Want == nil || !undo.SameContent(c.now, c.Want)}
+		case c.has(isDeleted):
+			c.to = c.at
+			c.set(isWanted, false)
+			c.set(isTainted, tainted)
+			c.leave("its name is locked by " + wire.Author(lock.User, lock.Device))
+		case moves || c.has(newContent|newAttributes):
+			c.keep()
+			c.set(isTainted, tainted)
+			c.leave(lockedBy(lock, t.revisionAt(c.seq)))
 		}
 	}
 }

@@ -1,6 +1,7 @@
 package folder
 
 import (
+	"math"
 	"sync"
 	"time"
 
@@ -69,6 +70,16 @@ func (m *Memory) Commit(folder uint64, device string, ops ...*wire.Op) (outcomes
 		added = append(added, part.Revisions...)
 	}
 	return result.Replies[0].Outcomes, added
+}
+
+// Rewind returns a whole plan as one page.
+func Rewind(r kv.Reader, request *wire.RewindRequest, seed wire.ID) (*wire.RewindReply, error) {
+	plan, err := PlanRewind(r, request, seed, Effort{Files: math.MaxInt, Revisions: math.MaxUint64, Workers: 2})
+	if err != nil {
+		return nil, err
+	}
+	plan.ends = []int{plan.Size()}
+	return plan.Page(r, 0)
 }
 
 // Expire does a leader's retention chores as if a majority agreed with Clock.

@@ -34,16 +34,15 @@ func TestAResultKeepsOnlySoMuchOfWhatItsCommandWrote(t *testing.T) {
 	}
 }
 
-func TestARewindPlansWithoutListsOfBlocks(t *testing.T) {
+func TestARewindReadsListsOfBlocksAsItsPagesLeave(t *testing.T) {
 	w := newWorld(t)
 	file := w.hugeFile("disk.img")
 	w.remove("disk.img")
-	plan, err := Rewind(Digested(w.View()), &wire.RewindRequest{Folder: testFolder}, wire.ID(w.id()))
+	plan, err := PlanRewind(w.View(), &wire.RewindRequest{Folder: testFolder}, wire.ID(w.id()), Effort{Files: 1, Revisions: 1})
 	require.NoError(t, err)
-	require.Less(t, plan.SizeVT(), 1000)
-	_, err = Expand(NewMemory().View(), testFolder, plan)
+	_, err = plan.Page(NewMemory().View(), 0)
 	require.ErrorContains(t, err, "has expired")
-	plan, err = Expand(w.View(), testFolder, plan)
+	page, err := plan.Page(w.View(), 0)
 	require.NoError(t, err)
-	require.True(t, file.Content.EqualVT(plan.Steps[0].Ops[0].Content))
+	require.True(t, file.Content.EqualVT(page.Steps[0].Ops[0].Content))
 }

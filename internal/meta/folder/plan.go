@@ -1,12 +1,12 @@
 package folder
 
 import (
-	"bytes"
+	"cmp"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 
-	"vouch/internal/meta/folder/undo"
 	"vouch/internal/wire"
 )
 
@@ -14,138 +14,136 @@ import (
 // or a directory that is not yet empty.
 type planner struct {
 	target
-	now, then paths
-	seed      wire.ID
-
-	settled map[uint64]bool
-	lastOp  map[uint64][]byte         // A file's next op names its last one as parent.
-	sofar   map[uint64]*wire.Revision // Where the ops so far leave a file or a directory.
-	ops     uint64
-	steps   []*wire.RewindStep
-	left    []*wire.RewindStep // Those without ops.
+	*Plan
+	sofar map[uint64]*wire.Revision // Where the ops so far leave a directory.
+	// The last op's surroundings hold for the next, if it is in the same directories and none has changed.
+	between [2]uint64
+	summed  uint64
 }
 
-func (t target) plan(seed wire.ID) []*wire.RewindStep {
-	p := &planner{target: t, now: newPaths(t.head), then: newPaths(t.final), seed: seed, settled: map[uint64]bool{}, lastOp: map[uint64][]byte{}, sofar: map[uint64]*wire.Revision{}}
-	gone := p.inOrder(func(c *change) bool { return !wanted(c) })
-	// Children come before their directories.
-	slices.Reverse(gone)
+func (t target) plan(seed wire.ID) *Plan {
+	p := &planner{target: t, Plan: &Plan{folder: t.id, seed: seed, now: prefixes{}, then: prefixes{}}, sofar: map[uint64]*wire.Revision{}}
+	p.ops = make([]plannedOp, 0, len(t.changes))
+	ordered := p.inOrder()
 	var vacated []*change // Directories that something must first move out of.
-	for _, c := range gone {
-		if p.all(c.now, func(child uint64) bool { return p.lastOp[child] != nil }) {
+	// Children come before their directories.
+	for _, c := range slices.Backward(ordered) {
+		if wanted(c) {
+			continue
+		}
+		if p.all(c, func(child uint64) bool { return p.changes[child] != nil && p.changes[child].lastOp != 0 }) {
 			p.delete(c)
 		} else {
 			vacated = append(vacated, c)
 		}
 	}
-	for _, c := range p.inOrder(wanted) {
-		p.settle(c.now.File)
+	for _, c := range ordered {
+		if wanted(c) {
+			p.settle(c)
+		}
 	}
 	for _, c := range vacated {
 		p.delete(c)
 	}
-	slices.SortStableFunc(p.left, func(a, b *wire.RewindStep) int { return bytes.Compare(a.Path, b.Path) })
-	return append(p.left, p.steps...)
+	slices.SortStableFunc(p.left, func(a, b *change) int { return strings.Compare(p.pathOf(a), p.pathOf(b)) })
+	p.cut()
+	return p.Plan
 }
 
-// inOrder lists the changes that pass keep, by their present path.
-func (p *planner) inOrder(keep func(*change) bool) []*change {
-	kept, names := p.where(keep), map[*change][]byte{}
-	for _, c := range kept {
-		names[c] = p.now.of(c.now)
+// inOrder lists the changes by their present directory's path, and then by name.
+func (p *planner) inOrder() []*change {
+	in := map[string][]*change{}
+	for _, c := range p.changes {
+		prefix := p.now.of(c.at.directory, p.present)
+		in[prefix] = append(in[prefix], c)
 	}
-	slices.SortFunc(kept, func(a, b *change) int { return bytes.Compare(names[a], names[b]) })
-	return kept
+	ordered := make([]*change, 0, len(p.changes))
+	for _, prefix := range slices.Sorted(maps.Keys(in)) {
+		slices.SortFunc(in[prefix], func(a, b *change) int {
+			return cmp.Or(strings.Compare(a.at.name, b.at.name), cmp.Compare(a.file, b.file))
+		})
+		ordered = append(ordered, in[prefix]...)
+	}
+	return ordered
 }
 
 func (p *planner) delete(c *change) {
-	if c.now.Deleted {
-		p.step(c, p.now.of(c.now), nil)
-	} else {
-		p.step(c, p.now.of(c.now), []string{"delete"}, p.op(wire.Op_DELETE, c.now, c.Origin))
+	first := len(p.ops)
+	if !c.has(isDeleted) {
+		p.op(wire.Op_DELETE, c, c.at)
 	}
+	p.endStep(c, first)
 }
 
 // settle gives a file its final state, after its ancestors.
-func (p *planner) settle(file uint64) {
-	if file == wire.RootDirectory || p.settled[file] {
+func (p *planner) settle(c *change) {
+	if c.has(isSettled) {
 		return
 	}
-	p.settled[file] = true
-	p.settle(p.final(file).Place.Directory)
-	c := p.changes[file]
-	if c == nil {
-		return
+	if c.set(isSettled, true); c.to.directory != wire.RootDirectory {
+		p.settle(p.lookAt(c.to.directory))
 	}
-	var ops []*wire.Op
-	var summary []string
-	add := func(verb wire.Op_Verb, words string) {
-		ops, summary = append(ops, p.op(verb, c.Want, c.Origin)), append(summary, words)
+	first := len(p.ops)
+	if (c.moves() || c.has(isDeleted)) && c.has(wantsTakenName) {
+		p.clear(c.to)
 	}
-	moves := !c.now.Place.EqualVT(c.Want.Place)
-	if moves || c.now.Deleted {
-		ops = p.clear(c.Want.Place)
-	}
-	if moves && !c.now.Deleted {
-		add(wire.Op_MOVE, fmt.Sprintf("move back from %s", p.now.of(c.now)))
+	if c.moves() && !c.has(isDeleted) {
+		p.op(wire.Op_MOVE, c, c.to)
 	}
 	switch {
-	case c.now.Deleted && isDirectory(c.now):
-		add(wire.Op_CREATE, "restore")
-	case c.now.Deleted || !undo.SameContent(c.now, c.Want):
-		add(wire.Op_WRITE, "restore")
-	case !undo.SameAttributes(c.now, c.Want):
-		add(wire.Op_SET_ATTRIBUTES, "restore attributes")
+	case c.has(isDeleted) && c.has(aDirectory):
+		p.op(wire.Op_CREATE, c, c.to)
+	case c.has(isDeleted | newContent):
+		p.op(wire.Op_WRITE, c, c.to)
+	case c.has(newAttributes):
+		p.op(wire.Op_SET_ATTRIBUTES, c, c.to)
 	}
-	p.step(c, p.then.of(c.Want), summary, ops...)
+	p.then.of(c.to.directory, p.final)
+	p.endStep(c, first)
 }
 
-// clear moves aside whatever still holds a place, which it is due to leave. It keeps the start of its name, in case it has to stay after all.
-func (p *planner) clear(place *wire.Place) []*wire.Op {
-	file := p.occupant(place)
-	if file == 0 || p.lastOp[file] != nil {
-		return nil
+// clear moves aside whatever still holds a place, which it is due to leave.
+func (p *planner) clear(at placeName) {
+	if c := p.changes[p.occupant(at.place())]; c.lastOp == 0 {
+		p.op(wire.Op_MOVE, c, p.aside(c))
+		p.ops[len(p.ops)-1].aside = true
 	}
-	now := p.changes[file].now
-	aside := successor(now)
-	aside.Place = &wire.Place{Directory: place.Directory, Name: fmt.Appendf(nil, "%.40s (rewinding %x)", place.Name, derive(p.seed[:], file)[:4])}
-	return []*wire.Op{p.op(wire.Op_MOVE, aside, &wire.Origin{Place: now.Seq})}
 }
 
-func (p *planner) op(verb wire.Op_Verb, to *wire.Revision, origin *wire.Origin) *wire.Op {
-	p.ops++
-	op := &wire.Op{Id: derive(p.seed[:], p.ops)[:wire.IDSize], Verb: verb, File: to.File, Kind: to.Kind, Place: to.Place, Attributes: to.Attributes, Origin: origin}
-	if verb == wire.Op_WRITE {
-		op.Content = to.Content
-	}
-	if verb != wire.Op_CREATE {
-		if op.Parent = p.lastOp[to.File]; op.Parent == nil {
-			op.Parent = p.changes[to.File].now.Id
-		}
-	}
-	op.Surroundings = surroundings(p.standing, op)
-	p.lastOp[to.File], p.sofar[to.File] = op.Id, &wire.Revision{Place: to.Place, Deleted: verb == wire.Op_DELETE}
-	return op
+// aside keeps the start of a file's name, in case it has to stay there after all.
+func (p *Plan) aside(c *change) placeName {
+	return placeName{c.at.directory, fmt.Sprintf("%.40s (rewinding %x)", c.at.name, derive(p.seed[:], c.file)[:4])}
 }
 
-func (p *planner) standing(file uint64) *wire.Revision {
-	if c := p.changes[file]; c != nil && p.sofar[file] == nil {
-		return c.now
-	} else if p.sofar[file] == nil {
-		p.sofar[file] = p.head(file)
+func (p *planner) op(verb wire.Op_Verb, c *change, to placeName) {
+	between := [2]uint64{to.directory, c.at.directory}
+	if c.has(isDeleted) {
+		between[1] = 0
+	} else if c.lastOp != 0 && !p.ops[c.lastOp-1].aside {
+		between[1] = c.to.directory
 	}
-	return p.sofar[file]
+	if between != p.between {
+		p.between, p.summed = between, sumOfPaths(p.standing, between)
+	}
+	p.ops = append(p.ops, plannedOp{change: c, surroundings: p.summed, parent: c.lastOp, verb: uint8(verb)})
+	if c.lastOp = uint32(len(p.ops)); c.has(aDirectory) {
+		p.sofar[c.file], p.between = &wire.Revision{Place: to.place(), Deleted: verb == wire.Op_DELETE}, [2]uint64{}
+	}
 }
 
-func (p *planner) step(c *change, path []byte, summary []string, ops ...*wire.Op) {
-	var spared uint64
-	if c.Tainted || len(ops) == 0 {
-		spared = c.now.File
+func (p *planner) standing(directory uint64) *wire.Revision {
+	if r := p.sofar[directory]; r != nil {
+		return r
 	}
-	switch {
-	case len(ops) != 0:
-		p.steps = append(p.steps, &wire.RewindStep{Path: path, Summary: strings.Join(summary, ", "), Ops: ops, Left: c.Left, Tainted: c.Tainted, Spared: spared})
-	case c.Left != "":
-		p.left = append(p.left, &wire.RewindStep{Path: path, Summary: "leave", Left: c.Left, Tainted: c.Tainted, Spared: spared})
+	c := p.lookAt(directory)
+	return &wire.Revision{Place: c.at.place(), Deleted: c.has(isDeleted)}
+}
+
+// endStep makes a step of the ops from one on.
+func (p *planner) endStep(c *change, first int) {
+	if len(p.ops) > first {
+		p.ops[len(p.ops)-1].endsStep = true
+	} else if c.left() != "" {
+		p.left = append(p.left, c)
 	}
 }

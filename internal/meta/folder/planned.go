@@ -14,12 +14,20 @@ import (
 
 // surroundings sums up the paths of the directories that an op takes a file from and to. Shards replay it.
 func surroundings(find func(file uint64) *wire.Revision, op *wire.Op) uint64 {
-	directories := []uint64{op.Place.Directory}
+	directories := [2]uint64{op.Place.Directory}
 	if now := find(op.File); now != nil && !now.Deleted {
-		directories = append(directories, now.Place.Directory)
+		directories[1] = now.Place.Directory
 	}
+	return sumOfPaths(find, directories)
+}
+
+// sumOfPaths leaves out a directory that is zero.
+func sumOfPaths(find func(file uint64) *wire.Revision, directories [2]uint64) uint64 {
 	var names []byte
 	for _, directory := range directories {
+		if directory == 0 {
+			continue
+		}
 		for depth := 0; directory != wire.RootDirectory && depth <= wire.MaxDepth; depth++ {
 			r := find(directory)
 			if r == nil || r.Deleted {

@@ -17,7 +17,7 @@ func (w *world) list(request *wire.RewindRequest) rewind.Plan {
 }
 
 func (w *world) carryOut(plan rewind.Plan) rewind.Report {
-	report, err := plan.Apply(func(ops []*wire.Op) ([]*wire.Outcome, error) { return w.commit("dev1", ops...), nil }, nil)
+	report, err := plan.Apply(func(ops []*wire.Op) ([]*wire.Outcome, error) { return w.commit("dev1", ops...), nil })
 	require.NoError(w.t, err)
 	return report
 }

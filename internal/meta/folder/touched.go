@@ -2,87 +2,213 @@ package folder
 
 import (
 	"bytes"
-	"slices"
+	"cmp"
+	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
 
 	"vouch/internal/meta/folder/undo"
+	"vouch/internal/meta/kv"
 	"vouch/internal/wire"
 )
 
-// touched is a first look at the log for a rewind. It keeps a few numbers for each file and no revision,
-// so that a rewind's memory goes by the files that it may change.
+// touched is a first look at the log for a rewind. It keeps a few numbers for each file that the rewind may change, and no revision.
 type touched struct {
 	view
-	name     []byte            // The last part of the rewind's path, if it has one.
-	first    map[uint64]uint64 // Each file's first position in scope.
-	misdated map[uint64]bool
-	origins  undo.Origins
+	scope      undo.Scope
+	after, end uint64 // It has looked at the positions past the one, through the other.
+	// Where clocks have gone back, a revision that is dated by the scope's time can follow that time in the log.
+	// It is believed if it agrees with what went before the time, and otherwise those between are.
+	floorNs  int64
+	believed uint64 // The position of the last such.
+	seen     bool
+	files    []span
 
-	parents map[uint64][]uint64 // Every directory that a file has been in.
-	below   map[uint64]bool     // Files that have had that name, and directories that are known to be in one or not.
+	name  []byte          // The last part of the rewind's path, if it has one.
+	below map[uint64]bool // Directories that are known to have been in one of that name, or not.
 }
 
-func (v view) touchedIn(scope undo.Scope, after uint64, floorNs int64, top []byte) *touched {
+// span is where a file is in the log.
+type span struct {
+	file, first, last uint64
+	rewound, purged   bool
+}
+
+func (v view) touchedIn(scope undo.Scope, top []byte, effort Effort) *touched {
+	state := v.state()
 	t := &touched{
-		view: v, name: top[bytes.LastIndexByte(top, '/')+1:], first: map[uint64]uint64{}, misdated: map[uint64]bool{},
-		origins: undo.Origins{}, parents: map[uint64][]uint64{}, below: map[uint64]bool{wire.RootDirectory: false},
+		view: v, scope: scope, after: v.lastBy(scope.AfterNs), end: state.Head.Seq,
+		name: top[bytes.LastIndexByte(top, '/')+1:], below: map[uint64]bool{wire.RootDirectory: false},
 	}
-	v.scanLog(after, func(entry *wire.LogEntry) bool {
+	if effort.allow(0, t.end-t.after); t.after > state.Expired.Seq {
+		t.floorNs = v.revisionAt(t.after).TimeNs
+	}
+	indexes := map[uint64]int32{}
+	kv.Scan(v, v.logKey(t.after+1), v.table(logTag).End(), func(key, value []byte) bool {
+		entry := kv.Borrow[wire.LogEntry](key, value)
 		r := entry.Revision
-		// One that is dated by then is believed if it agrees with what went before the time, and otherwise those between are.
-		if r.TimeNs < floorNs && scope.Concerns(r) {
-			t.misdated[r.File] = true
-		} else if r.TimeNs >= floorNs && r.TimeNs <= scope.AfterNs {
-			for file := range t.first {
-				t.misdated[file] = true
-			}
-			clear(t.first)
-			return true
+		if t.isBelieved(r) {
+			t.believed = r.Seq
+		} else if scope.Concerns(r) {
+			t.seen = true
 		}
-		if t.first[r.File] == 0 && scope.Concerns(r) {
-			if t.first[r.File] = r.Seq; len(t.name) > 0 {
-				t.notePlace(v.replacedBy(entry))
-			}
+		i, known := indexes[r.File]
+		if !known && t.matters(entry) {
+			i, known, t.files = int32(len(t.files)), true, append(t.files, span{file: r.File, first: r.Seq})
+			indexes[r.File] = i
+			effort.allow(len(t.files), 0)
 		}
-		if t.first[r.File] != 0 {
-			t.origins.Note(r)
-			t.notePlace(r)
+		if known {
+			f := &t.files[i]
+			f.last, f.rewound, f.purged = r.Seq, f.rewound || r.Origin != nil, r.Purge != nil
 		}
+		effort.tell(r.Seq-t.after, shares*(t.end-t.after))
 		return true
 	})
 	return t
 }
 
-func (t *touched) notePlace(r *wire.Revision) {
-	if r == nil || len(t.name) == 0 {
-		return
-	} else if bytes.Equal(r.Place.Name, t.name) {
-		t.below[r.File] = true
-	}
-	if all := t.parents[r.File]; len(all) == 0 || all[len(all)-1] != r.Place.Directory {
-		t.parents[r.File] = append(all, r.Place.Directory)
-	}
+// shares divides the work of planning, for its progress: one is the first look, two the files' chains, and one their order.
+const shares = 4
+
+func (t *touched) isBelieved(r *wire.Revision) bool {
+	return r.TimeNs >= t.floorNs && r.TimeNs <= t.scope.AfterNs
 }
 
-// matters reports a file that may be at or below the path, now or once it is undone. Every directory does, since those decide.
-func (t *touched) matters(r *wire.Revision) bool {
-	return len(t.name) == 0 || isDirectory(r) || t.below[r.File] || slices.ContainsFunc(t.parents[r.File], t.mayBeBelow)
+// matters reports a revision whose file may be undone, and be at or below the path now or then. Every directory may, since those decide.
+func (t *touched) matters(entry *wire.LogEntry) bool {
+	r := entry.Revision
+	if len(t.name) == 0 || isDirectory(r) {
+		return t.scope.Concerns(r)
+	}
+	// A write moves no living file.
+	return t.mayBeBelow(r.Place) || !r.WroteContent() && entry.Replaces != 0 && t.mayBeBelow(t.replacedBy(entry).Place)
 }
 
-func (t *touched) mayBeBelow(directory uint64) bool {
-	below, known := t.below[directory]
-	if known {
-		return below
+func (t *touched) mayBeBelow(p *wire.Place) bool {
+	below, known := t.below[p.Directory]
+	if known || bytes.Equal(p.Name, t.name) {
+		return below || bytes.Equal(p.Name, t.name)
 	}
 	// Places from different times can make a cycle.
-	for seen, next := map[uint64]bool{}, []uint64{directory}; len(next) > 0 && !below; next = next[1:] {
+	for met, next := map[uint64]bool{}, []uint64{p.Directory}; len(next) > 0 && !below; next = next[1:] {
 		at := next[0]
-		if below, known = t.below[at]; known || seen[at] {
+		if below, known = t.below[at]; known || met[at] {
 			continue
-		} else if seen[at] = true; t.parents[at] == nil {
-			t.notePlace(t.head(at))
 		}
-		below, next = t.below[at], append(next, t.parents[at]...)
+		met[at] = true
+		_, node := t.node(at)
+		for seq := node.Seq; seq != 0; {
+			entry := t.entry(seq)
+			below, next = below || bytes.Equal(entry.Revision.Place.Name, t.name), append(next, entry.Revision.Place.Directory)
+			if seq <= t.after {
+				break
+			}
+			seq = entry.Replaces
+		}
 	}
-	t.below[directory] = below
+	t.below[p.Directory] = below
 	return below
+}
+
+// undoAll returns a change for each file, or nil for one that needs none.
+func (t *touched) undoAll(effort Effort) ([]*change, error) {
+	const batch = 256
+	changes, total := make([]*change, len(t.files)), uint64(len(t.files))
+	var workers errgroup.Group
+	var taken atomic.Uint64
+	for range max(1, min(effort.Workers, len(t.files)/batch)) {
+		workers.Go(func() (err error) {
+			defer kv.Catch(&err)
+			for from := taken.Add(batch) - batch; from < total; from = taken.Add(batch) - batch {
+				for i := from; i < min(from+batch, total); i++ {
+					changes[i] = t.undo(t.files[i])
+				}
+				effort.tell(total+2*from, shares*total)
+			}
+			return nil
+		})
+	}
+	return changes, workers.Wait()
+}
+
+func (t *touched) undo(f span) *change {
+	if f.purged {
+		return nil
+	}
+	each, origins := t.chain(f), undo.Origins(nil)
+	if f.rewound || len(t.name) > 0 { // With a path, a span may begin after its chain.
+		origins = undo.Origins{}
+		each(func(entry *wire.LogEntry) { origins.Note(entry.Revision) })
+	}
+	var chain *undo.Chain
+	misdated, bulk := false, 0
+	take := func(r *wire.Revision) *wire.Revision {
+		bulk = max(bulk, r.SizeVT())
+		return outline(r)
+	}
+	each(func(entry *wire.LogEntry) {
+		r := entry.Revision
+		concerns := t.scope.Concerns(r) && !t.isBelieved(r)
+		misdated = misdated || concerns && (r.TimeNs < t.floorNs || r.Seq < t.believed)
+		if chain == nil && concerns && r.Seq > t.believed {
+			chain = undo.After(take(t.replacedBy(entry)), t.scope, origins)
+		}
+		if chain != nil {
+			chain.Add(take(r))
+		}
+	})
+	var c *change
+	switch {
+	case chain != nil:
+		c = changeTo(chain.Last(), chain.Result(), bulk)
+	case misdated:
+		c = unchanged(t.revisionAt(f.last))
+	default:
+		return nil
+	}
+	if misdated {
+		c.leave(cmp.Or(c.left(), "the servers' clocks have gone back, so it may have been changed before that time or after"))
+	}
+	if c.has(isDeleted) && !c.has(isWanted|aDirectory) && c.left() == "" {
+		return nil
+	}
+	return c
+}
+
+// chain returns a way to visit a file's entries, oldest first. Most files have one or two, and need no scan.
+func (t *touched) chain(f span) func(visit func(*wire.LogEntry)) {
+	first, from := t.entry(f.first), f.first
+	last := first
+	if f.last != f.first {
+		last = t.entry(f.last)
+	}
+	if len(t.name) > 0 && first.Replaces > t.after { // Those did not seem to matter.
+		from = t.after + 1
+	}
+	return func(visit func(*wire.LogEntry)) {
+		if last.Replaces == from && from == f.first {
+			visit(first)
+		} else if last.Replaces >= from {
+			kv.Scan(t, t.chainKey(f.file).Number(from), t.chainKey(f.file).End(), func(key, _ []byte) bool {
+				visit(t.entry(kv.LastNumber(key)))
+				return true
+			})
+		}
+		visit(last)
+	}
+}
+
+// outline puts hashes in place of a revision's blocks and extended attributes, since a chain holds many revisions and only compares those.
+func outline(r *wire.Revision) *wire.Revision {
+	if xattrs := r.GetAttributes().GetXattrs(); len(xattrs) > 0 {
+		encoded, _ := (&wire.Attributes{Xattrs: xattrs}).MarshalVT()
+		hash := wire.Sum(encoded)
+		r.Attributes.Xattrs = []*wire.Xattr{{Value: hash[:]}}
+	}
+	if len(r.GetContent().GetHashes()) > wire.HashSize {
+		hash := wire.Sum(r.Content.Hashes)
+		r.Content.Hashes = hash[:]
+	}
+	return r
 }

@@ -137,6 +137,13 @@ func Decode[T any, R Record[T]](key, value []byte) *T {
 	return record
 }
 
+// Borrow is Decode for a record that is dropped before the visit ends.
+func Borrow[T any, R Record[T]](key, value []byte) *T {
+	record := new(T)
+	check(R(record).UnmarshalVTUnsafe(value), key)
+	return record
+}
+
 // Save stores a record, which must not be empty.
 func Save(tx Tx, key Key, record interface{ MarshalVT() ([]byte, error) }) {
 	value, err := record.MarshalVT()

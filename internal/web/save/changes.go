@@ -154,7 +154,7 @@ func (w Writer) Undelete(ctx context.Context, path []byte) error {
 		return err
 	}
 	ctx = context.WithoutCancel(ctx) // Closing the tab must not leave half a tree.
-	report, err := plan.Apply(func(ops []*wire.Op) ([]*wire.Outcome, error) { return w.recommit(ctx, ops) }, nil)
+	report, err := plan.Apply(func(ops []*wire.Op) ([]*wire.Outcome, error) { return w.recommit(ctx, ops) })
 	var left []string
 	for _, step := range plan.Left() {
 		left = append(left, fmt.Sprintf("%q: %s", step.Path, step.Left))

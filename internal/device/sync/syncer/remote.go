@@ -91,9 +91,9 @@ func (s *Syncer) HistoryPages(ctx context.Context, request *wire.HistoryRequest,
 	}
 }
 
-// Rewind returns the steps that would bring back an earlier state.
-func (s *Syncer) Rewind(ctx context.Context, request *wire.RewindRequest) ([]*wire.RewindStep, error) {
-	return whileOnline(ctx, s.reach, func(ctx context.Context) ([]*wire.RewindStep, error) {
+// Rewind returns a page of the steps that would bring back an earlier state.
+func (s *Syncer) Rewind(ctx context.Context, request *wire.RewindRequest) (*wire.RewindReply, error) {
+	return whileOnline(ctx, s.reach, func(ctx context.Context) (*wire.RewindReply, error) {
 		return s.link.Rewind(ctx, request)
 	})
 }

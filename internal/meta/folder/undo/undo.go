@@ -118,6 +118,15 @@ func keep(s source, a aspect, previous, r *wire.Revision, then *state, scope Sco
 	return s
 }
 
+// From returns the Want of a Result that has an origin.
+func From(o *wire.Origin, revisionAt func(seq uint64) *wire.Revision) *wire.Revision {
+	var s state
+	for a := range aspects {
+		s[a].from = revisionAt(a.origin(o))
+	}
+	return s.result().Want
+}
+
 func (s state) result() Result {
 	r := s[content].from
 	if !lives(r) {

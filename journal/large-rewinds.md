@@ -1,0 +1,38 @@
+# A rewind of millions of files
+
+**Problem.** One request made the whole plan, from whole revisions, under one mutex for the server. A million overwritten files took 3.8 GiB and passed the gateway's 30 s,
+and the retry began again. So the remedy for ransomware failed at half the documented size of a folder, and other folders' restores waited 38 s behind it.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Pages that are worked out separately, as a snapshot's are | Not built. Nothing leads from a name to the files that want it back, so two pages could give one name twice |
+| Keep the plan in Raft, or in a table on the leader's disk | Not built. A reader could fill the servers' disks with previews |
+| After a failover, make the same plan again as of its position | Not built. Locks have no history, and the rewind's own commits would have to be read around |
+| **The plan holds positions, and pages read their revisions as they leave. The asker keeps the pages** | Chosen |
+
+So a rewind has two halves. Until the last page has come, a lost leader costs a new plan, which `rewind.Fetch` asks for unaided. After that no server holds anything:
+ops have ids, and each holds only while its file is as the list showed it. A command that is killed needs no record either, since a second rewind plans just what is left.
+
+| Change | What it gives alone |
+|---|---|
+| A change is 96 bytes and a name, where it was two revisions | Under 200 bytes a file, which a test holds. The digests of long lists of blocks, and their expansion, went with it |
+| Files are undone one at a time, on four goroutines | No chain is open beside another. Most files have one or two revisions, and need no scan |
+| The first look filters by path | A directory's rewind holds only its own files, so it is the way past the limit |
+| A request waits a second, then answers with an empty page and the progress | No timeout applies. Clients of the last release follow it too, since they stop only at an empty token |
+| Every rewind starts as a light one, and queues only once it passes 20,000 files or 100,000 revisions | A restore waits for nobody, and no estimate is needed |
+| The command and the console keep pages in a nameless file, and the device passes them through | Their memory no longer goes by the files, except those that are left |
+
+## Checking it
+
+The old planner was kept as an oracle for a while: 900 seeds of random histories with paths, devices, offline saves and clocks going back.
+It found one bug that no existing test did. With a path, a file can be first noticed partway through its chain, and I had missed the earlier rewinds before that point.
+Two seeds still differed, both with a path and a cycle of directories, where the old planner's answer went by a map's order. That order is now fixed.
+Steps are now listed by directory and then by name, which spares building a million paths to sort them.
+
+## Left
+
+- Memory is small for each file, and not constant. Hence the limit of ten million, and two large plans at a time.
+- A directory's rewind still scans every revision since its time.
+- The web app holds the whole plan of a tree that it brings back.
