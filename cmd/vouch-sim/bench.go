@@ -19,7 +19,7 @@ func benchCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "bench [SCENARIO...]",
 		Short: "Time saves from one mount to the others, checking every byte",
-		Long:  "Time saves on a new cluster with new random data. Products take turns. The default scenario is mixed.\n",
+		Long:  "Time saves on a new cluster with new random data. Products take turns. The default scenario is mixed.\ncpu1_ms and cpu2_ms are the processor time of the first two devices, from their start.\n",
 		Example: "  vouch-sim bench\n  vouch-sim bench pair large --syncthing syncthing --runs 3\n" +
 			"  vouch-sim bench edit --size 300MB --round-trip 20ms --vouch old/vouch --vouch new/vouch",
 		Args: cobra.OnlyValidArgs,
@@ -31,6 +31,8 @@ func benchCommand() *cobra.Command {
 	flags := cmd.Flags()
 	programs := flags.StringArray("vouch", nil, "a vouch `executable` of any version to time (repeatable; default: this version)")
 	syncthing := flags.String("syncthing", "", "also time this Syncthing 2 `executable`")
+	seaweedFS := flags.String("seaweedfs", "", "also time this SeaweedFS `executable`, with three copies")
+	nothing := flags.String("nothing", "", "also time the bare disk, and this `executable` of journal/mount-floor/nothing.c")
 	var at bench.Setting
 	flags.StringVar(&at.Dir, "dir", os.TempDir(), "a `directory` on the disk to use")
 	flags.StringVar(&at.BlockDir, "block-dir", "", "a `directory` on another disk, for the block servers")
@@ -66,7 +68,10 @@ func benchCommand() *cobra.Command {
 		for _, name := range names {
 			scenario := bench.Scenarios[slices.Index(cmd.ValidArgs, name)]
 			scenario.Devices, scenario.Size = cmp.Or(*devices, scenario.Devices), cmp.Or(int(size.Bytes), scenario.Size)
-			for _, product := range slices.Repeat(products(*programs, *syncthing), max(*runs, 1)) {
+			for _, product := range slices.Repeat(products(*programs, *syncthing, *seaweedFS, *nothing), max(*runs, 1)) {
+				if !scenario.Suits(product) {
+					continue
+				}
 				figures, err := scenario.Run(cmd.Context(), product, at)
 				if err != nil {
 					return fmt.Errorf("%s on %s: %w", name, product.Name, err)
@@ -81,7 +86,7 @@ func benchCommand() *cobra.Command {
 	return cmd
 }
 
-func products(programs []string, syncthing string) (all []bench.Product) {
+func products(programs []string, syncthing, seaweedFS, nothing string) (all []bench.Product) {
 	for _, program := range programs {
 		name := "vouch"
 		if len(programs) > 1 {
@@ -91,6 +96,12 @@ func products(programs []string, syncthing string) (all []bench.Product) {
 	}
 	if syncthing != "" {
 		all = append(all, bench.Syncthing(syncthing))
+	}
+	if seaweedFS != "" {
+		all = append(all, bench.SeaweedFS(seaweedFS))
+	}
+	if nothing != "" {
+		all = append(all, bench.Disk(), bench.Nothing(nothing))
 	}
 	return all
 }

@@ -2,17 +2,21 @@ package main
 
 import (
 	"cmp"
+	"compress/gzip"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
 	"os"
 	"path/filepath"
 	"runtime"
+	"runtime/debug"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"vouch/internal/cli/cliutil"
+	"vouch/internal/heap"
 	"vouch/internal/sim/fleet"
 	"vouch/internal/sim/report"
 	"vouch/internal/sim/workload"
@@ -23,15 +27,17 @@ const fullPerCore = 16
 
 // workloadFlags adapt a workload file to the machines at hand.
 type workloadFlags struct {
-	scale     float64
-	full      int
-	fullYield bool
-	roundTrip time.Duration
+	scale      float64
+	full       int
+	fullYield  bool
+	quietCores uint8
+	roundTrip  time.Duration
 }
 
 func (f *workloadFlags) add(cmd *cobra.Command) {
 	cmd.Flags().Float64Var(&f.scale, "scale", 1, "multiply devices, folders, save rate and device-event counts")
 	cmd.Flags().IntVar(&f.full, "full", -1, "how many devices are full, whatever the workload says")
+	cmd.Flags().Uint8Var(&f.quietCores, "quiet-cores", 0, "give quiet full devices this many cores, and have them wake less; it needs root")
 	cmd.Flags().BoolVar(&f.fullYield, "full-yield", false, "give full devices only idle processor time, so that restarting them slows no server")
 	cmd.Flags().DurationVar(&f.roundTrip, "round-trip", 0, "delay to add in software between each device and its gateway; TCP does not see it")
 }
@@ -79,7 +85,7 @@ func runCommand() *cobra.Command {
 		if err := layout.Check(); err != nil { // Before an earlier run is replaced.
 			return err
 		}
-		layout.RoundTrip.Duration, layout.FullYield = flags.roundTrip, flags.fullYield
+		layout.RoundTrip.Duration, layout.FullYield, layout.QuietCores = flags.roundTrip, flags.fullYield, int(flags.quietCores)
 		kit := filepath.Join(*dir, "kit")
 		if err := fleet.Claim(*dir); err != nil {
 			return err
@@ -119,11 +125,16 @@ func prepareCommand() *cobra.Command {
 	cmd.Flags().StringVar(&hosts.Lead, "lead", "", "the host that gathers and checks the history (default: the first load host)")
 	near := cmd.Flags().Bool("near-gateways", false, "start devices on their own host's gateway if it has one, and add --round-trip only for those")
 	port := cmd.Flags().Int("port", 7400, "the first port to use on each host")
+	neighbourPort := cmd.Flags().Uint16("neighbour-port", 0, "the first of the ports at which a host's full devices listen (default: any)")
+	patience := cliutil.DurationFlag(cmd, "patience", 0, "how long devices have for each step after the run; by default its length and a minute")
 	shards := cmd.Flags().Int("shards", 0, "metadata shards (default 16)")
 	own := cmd.Flags().Bool("own-servers", false, "start and harm the servers yourself, with vouch-sim server KIT/NAME/server.toml")
 	cmd.RunE = func(_ *cobra.Command, args []string) error {
 		if min(len(hosts.Meta), len(hosts.Block), len(hosts.Gateway), len(hosts.Load)) == 0 {
 			return cliutil.Usagef("--meta, --block, --gateway and --load each need a host")
+		}
+		if *patience < 0 {
+			return cliutil.Usagef("--patience cannot be negative")
 		}
 		if flags.fullYield && len(hosts.FullLoad) == 0 {
 			return cliutil.Usagef("--full-yield needs --full-load")
@@ -137,8 +148,16 @@ func prepareCommand() *cobra.Command {
 		}
 		layout := fleet.OnHosts(w, hosts, *port)
 		layout.OwnServers, layout.Cluster.Shards, layout.RoundTrip.Duration = *own, *shards, flags.roundTrip
-		layout.NearGateways, layout.FullYield = *near, flags.fullYield
-		return layout.Prepare(*dir)
+		layout.NearGateways, layout.FullYield, layout.QuietCores = *near, flags.fullYield, int(flags.quietCores)
+		layout.NeighbourPort, layout.Patience.Duration = int(*neighbourPort), *patience
+		if err := layout.Prepare(*dir); err != nil {
+			return err
+		}
+		kit, err := fleet.OpenKit(*dir)
+		if err == nil {
+			fmt.Fprintln(cmd.ErrOrStderr(), kit.DescribeNeeds())
+		}
+		return err
 	}
 	return cmd
 }
@@ -189,6 +208,9 @@ func checkCommand() *cobra.Command {
 
 // judge checks a run's records, and writes its report in every form.
 func judge(cmd *cobra.Command, kit *fleet.Kit, dir string, asJSON bool) error {
+	if memory := heap.Available(); memory > 0 { // The collector would otherwise let a large history take twice its size.
+		debug.SetMemoryLimit(min(memory/4*3, debug.SetMemoryLimit(-1)))
+	}
 	records, err := report.ReadRecords(filepath.Join(dir, fleet.RecordsDir))
 	if err != nil {
 		return err
@@ -201,6 +223,12 @@ func judge(cmd *cobra.Command, kit *fleet.Kit, dir string, asJSON bool) error {
 	page := filepath.Join(dir, "report.html")
 	err = errors.Join(show(cmd.OutOrStdout()), writeFile(filepath.Join(dir, "report.json"), writeJSON), writeFile(page, r.WriteHTML))
 	fmt.Fprintln(cmd.ErrOrStderr(), "Latency over time:", page)
+	if len(r.Evidence) > 0 {
+		err = errors.Join(err, writeFile(filepath.Join(dir, "evidence.json.gz"), func(w io.Writer) error {
+			packed := gzip.NewWriter(w)
+			return errors.Join(json.NewEncoder(packed).Encode(r.Evidence), packed.Close())
+		}))
+	}
 	if len(r.Violations) > 0 {
 		err = errors.Join(err, errors.New(r.Violations[0]))
 	}

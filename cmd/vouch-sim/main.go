@@ -20,6 +20,7 @@ var commands = []func() *cobra.Command{
 	hostCommand,
 	loadCommand,
 	machineCommand,
+	plotCommand,
 	prepareCommand,
 	runCommand,
 	serverCommand,

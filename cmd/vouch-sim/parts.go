@@ -3,7 +3,9 @@ package main
 import (
 	"context"
 	"io"
+	"os"
 	"strconv"
+	"syscall"
 
 	"github.com/spf13/cobra"
 
@@ -63,6 +65,9 @@ func untilParentEnds(cmd *cobra.Command) context.Context {
 
 func deviceCommand() *cobra.Command {
 	return &cobra.Command{Use: full.Command, Hidden: true, Args: cobra.NoArgs, RunE: func(cmd *cobra.Command, _ []string) error {
-		return full.Main(cmd.Context(), cmd.InOrStdin(), cmd.OutOrStdout())
+		if err := syscall.SetNonblock(syscall.Stdin, true); err != nil { // A read that blocked would hold one of its few cores.
+			return err
+		}
+		return full.Main(cmd.Context(), os.NewFile(uintptr(syscall.Stdin), "orders"), cmd.OutOrStdout())
 	}}
 }

@@ -15,6 +15,9 @@ const (
 	leastWaste = 2 << 20
 )
 
+// SharesProgram is set at the start by one of many processes of a program, to which giving back its pages is no use.
+var SharesProgram bool
+
 // usage is the heap at one moment, in bytes.
 type usage struct {
 	allocated uint64 // Since the start.
@@ -48,7 +51,9 @@ func TrimWhenQuiet(ctx context.Context) {
 		now := measure()
 		if worthTrimming(trimmed, before, now) {
 			debug.FreeOSMemory()
-			releaseProgram()
+			if !SharesProgram {
+				releaseProgram()
+			}
 			trimmed = now
 		}
 		before = now

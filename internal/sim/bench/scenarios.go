@@ -28,6 +28,7 @@ type Figure struct {
 type Scenario struct {
 	Name, About   string
 	Devices, Size int
+	needs         ability
 	play          play
 }
 
@@ -35,13 +36,18 @@ type play func(ctx context.Context, s *system, size int) ([]Figure, error)
 
 // Scenarios lists every scenario.
 var Scenarios = []Scenario{
-	{"mixed", "2,000 saves at 100 a second, then 4,000 flat out; skewed files, sizes around a median", 4, 8 << 10, mixed},
-	{"pair", "50 lone saves", 2, 16 << 10, loneSaves(50)},
-	{"team", "100 lone saves", 20, 16 << 10, loneSaves(100)},
-	{"large", "one new file, from its first write", 2, 1 << 30, largeFile},
-	{"edit", "five 4 KiB edits in place", 2, 1 << 30, smallEdits},
-	{"many", "10,000 files in 100 directories, from the first write, read as they come", 2, 4 << 10, manyFiles(true)},
-	{"batch", "the same, read only after the last write", 2, 4 << 10, manyFiles(false)},
+	{"mixed", "2,000 saves at 100 a second, then 4,000 flat out; skewed files, sizes around a median", 4, 8 << 10, syncs, mixed},
+	{"pair", "50 lone saves", 2, 16 << 10, syncs, loneSaves(50)},
+	{"team", "100 lone saves", 20, 16 << 10, syncs, loneSaves(100)},
+	{"large", "one new file, from its first write", 2, 1 << 30, syncs, largeFile},
+	{"cold", "the first read of a file on demand", 2, 256 << 20, fetchesOnDemand, coldRead},
+	{"edit", "five 4 KiB edits in place", 2, 1 << 30, syncs, smallEdits},
+	{"many", "10,000 files in 100 directories, from the first write, read as they come", 2, 4 << 10, takesWrites, manyFiles(true)},
+	{"batch", "the same, read only after the last write", 2, 4 << 10, takesWrites, manyFiles(false)},
+	{"untar", "tar unpacks 10,000 files of text, of sizes around a median", 2, 2 << 10, takesWrites, untar},
+	{"git", "a clone of 2,200 such files, then a build of 200 in C", 2, 2 << 10, stores, cloneAndBuild},
+	{"prompt", "a picture whose program computes, a shorter one, and an empty file: medians of 10", 2, 16 << 10, syncs, promptSaves},
+	{"idle", "wake-ups beside a sleeping script", 2, 0, syncs, idle},
 }
 
 func fresh(size int) []byte {
@@ -96,7 +102,7 @@ func largeFile(ctx context.Context, s *system, size int) ([]Figure, error) {
 	}
 	written := time.Since(began)
 	arrived, err := s.lastArrival(ctx, saved, 0)
-	return []Figure{{"write_ms", milliseconds(written)}, {"total_ms", milliseconds(arrived.Sub(began))}}, err
+	return s.writeAndTotal(milliseconds(written), arrived.Sub(began)), err
 }
 
 func smallEdits(ctx context.Context, s *system, size int) ([]Figure, error) {
@@ -158,7 +164,7 @@ func manyFiles(readMeanwhile bool) play {
 			readers.Go(read)
 		}
 		err := readers.Wait()
-		return []Figure{{"write_ms", milliseconds(written)}, {"total_ms", milliseconds(arrived.Sub(began))}}, err
+		return s.writeAndTotal(milliseconds(written), arrived.Sub(began)), err
 	}
 }
 
@@ -258,4 +264,9 @@ func (s *system) flatOut(ctx context.Context, count, median int) (float64, error
 	}
 	arrived, err := allArrived(ctx, saves, s.folders)
 	return float64(count) / arrived.Sub(began).Seconds(), err
+}
+
+// writeAndTotal leaves out the total where there is no other device.
+func (s *system) writeAndTotal(writeMs float64, total time.Duration) []Figure {
+	return []Figure{{"write_ms", writeMs}, {"total_ms", milliseconds(total)}}[:min(2, len(s.folders))]
 }

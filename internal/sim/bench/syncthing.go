@@ -39,7 +39,7 @@ type syncthingDevice struct {
 
 // Syncthing runs version 2 of that program at its fastest settings.
 func Syncthing(program string) Product {
-	return Product{"syncthing", func(ctx context.Context, s *system, at Setting, count int) error {
+	return Product{"syncthing", syncs, func(ctx context.Context, s *system, at Setting, count int) error {
 		addresses, err := cluster.FreeAddresses(count)
 		if err != nil {
 			return err

@@ -4,6 +4,7 @@ package bench
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os/exec"
 	"path/filepath"
@@ -18,8 +19,19 @@ import (
 // Product starts one sync product with its default durability.
 type Product struct {
 	Name  string
+	can   ability
 	start func(ctx context.Context, s *system, at Setting, devices int) error
 }
+
+// ability is what a product can do. Each includes those before it.
+type ability int
+
+const (
+	takesWrites ability = iota
+	stores
+	syncs
+	fetchesOnDemand
+)
 
 // Setting is where a product runs.
 type Setting struct {
@@ -33,6 +45,8 @@ type system struct {
 	folders []string
 	pids    []int // Of the devices.
 	stops   []func()
+	inputs  string                  // A directory outside the folders.
+	evict   func(name string) error // From the second device, if that fetches ahead.
 }
 
 func (s *system) stop() {
@@ -43,7 +57,7 @@ func (s *system) stop() {
 
 // Vouch runs the demo of the given executable, which may be of any version.
 func Vouch(name, program string) Product {
-	return Product{name, func(ctx context.Context, s *system, at Setting, devices int) error {
+	return Product{name, fetchesOnDemand, func(ctx context.Context, s *system, at Setting, devices int) error {
 		if err := found(ctx, s, program, at); err != nil {
 			return err
 		}
@@ -54,6 +68,10 @@ func Vouch(name, program string) Product {
 		s.stops = append(s.stops, stop)
 		for _, device := range layout.Devices {
 			s.folders, s.pids = append(s.folders, filepath.Join(device.Mount, demo.Folder)), append(s.pids, device.PID)
+		}
+		s.evict = func(name string) error {
+			state := "--state=" + layout.Devices[1].State
+			return errors.Join(exec.CommandContext(ctx, program, "wait", state).Run(), exec.CommandContext(ctx, program, "evict", state, filepath.Join(s.folders[1], name)).Run())
 		}
 		return nil
 	}}

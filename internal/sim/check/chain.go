@@ -89,8 +89,10 @@ func (q *inquiry) checkRaces() {
 			published[e.Content] = true
 		}
 	}
+	heads := map[uint64]*entry{}
 	for i := range q.entries {
 		e := &q.entries[i]
+		heads[e.File] = e
 		file, won := e.File, e.previous != nil
 		if !won {
 			firsts[e.File], file = e, e.ConflictOf
@@ -106,7 +108,7 @@ func (q *inquiry) checkRaces() {
 		}
 		if save := e.save; save != nil && save.Kind.Writes() {
 			call = save.Started.Add(-q.ClockError)
-			fresh := save.Kind == workload.Create || save.Kind == workload.Copy
+			fresh := save.Kind == workload.Create || save.Kind == workload.Copy || !won && q.madeAnew(save, heads[file])
 			if won && fresh && !e.previous.Deleted {
 				q.fail(OneChain, "device %d's new file %s silently replaced another, in revision %d", save.Device, e.Name, e.Seq)
 			}

@@ -2,6 +2,7 @@ package check
 
 import (
 	"slices"
+	"syscall"
 
 	"vouch/internal/sim/workload"
 )
@@ -14,13 +15,14 @@ type Failure struct {
 	Absent bool // There was no such file.
 }
 
-// checkFailure allows a save to fail only on a device that is harmed or cannot fetch, or because its file was taken away.
+// checkFailure allows a save to fail only on a device that is harmed or cannot fetch, or because its file was taken away, or its name taken.
 func (q *inquiry) checkFailure(save *Save) {
 	f := save.Failure
 	switch {
 	case f == nil:
 	case slices.ContainsFunc(q.outages[save.Device], func(o Outage) bool { return o.overlaps(save.Started, f.At) }):
 	case f.Absent && q.takenAway(f):
+	case f.Error == syscall.EEXIST.Error() && q.nameArrived(save):
 	case !f.Absent && q.kept[Kept{save.Device, q.lastSaved(save), true}]: // The only copy of what it read had rotted.
 	case !f.Absent && slices.ContainsFunc(q.Partitions, func(s Span) bool { return s.From <= f.At && save.Started <= s.To }):
 	default:

@@ -185,7 +185,9 @@ type Outage struct {
 	Span
 	Device    int32
 	Event     int
-	Recovered Time // When it was in sync again.
+	Recovered Time // When it was in sync again, or else was next harmed.
+	// InSync is Recovered, except that a scattered fault does not cut it short. It excuses nothing.
+	InSync Time
 	// ForgotIndex, if set, is when it lost the record of its latest saves.
 	ForgotIndex Time
 }

@@ -276,6 +276,9 @@ func (f *file) ReadAt(p []byte, offset int64) (n int, err error) {
 			n, err = 0, pathError(f.name, syscall.EIO)
 			clear(p)
 		}
+		for _, wire := range f.boot.tripwires[f.handle.inode] {
+			wire.pass(p[:n], offset)
+		}
 		return err
 	})
 	return n, err

@@ -10,6 +10,7 @@ import (
 	"os"
 	"path"
 	"slices"
+	"sync"
 	"time"
 
 	"vouch/internal/disk"
@@ -67,6 +68,21 @@ type Damage struct {
 	// Cached leaves the good page in the cache, so that the damage shows only
 	// after DropCache or a power cut, and not at all if the page is written again.
 	Cached bool
+	// OnRead, if set, hears once that a program has read the bad byte. It must not use the Disk.
+	OnRead func(offset int64, bad byte)
+}
+
+// tripwire waits for a read of one bad byte.
+type tripwire struct {
+	offset int64
+	bad    byte
+	trip   func()
+}
+
+func (t tripwire) pass(read []byte, offset int64) {
+	if at := t.offset - offset; at >= 0 && at < int64(len(read)) && read[at] == t.bad {
+		t.trip()
+	}
 }
 
 // Damage changes at least one stored byte, and returns the file and offset that
@@ -119,6 +135,10 @@ func (d *Disk) rot(damage Damage, info fs.FileInfo) error {
 	}
 	if bytes.Equal(bad[:length], good[:length]) {
 		bad[damage.Offset%PageSize] ^= 1 << d.rand.IntN(8)
+	}
+	if damage.OnRead != nil {
+		value := bad[damage.Offset%PageSize]
+		d.tripwires[h.inode] = append(d.tripwires[h.inode], tripwire{damage.Offset, value, sync.OnceFunc(func() { damage.OnRead(damage.Offset, value) })})
 	}
 	if damage.Cached {
 		d.cache.track(h, info).pages[index] = dirtyPage{versions: [][]byte{bad}, stranded: true}

@@ -43,25 +43,26 @@ type Disk struct {
 	SyncDelay time.Duration
 
 	// Calls share mu while no fault is armed, so that they overlap as on a real disk. All else has it alone.
-	mu       sync.RWMutex
-	base     disk.FS
-	rand     *rand.Rand
-	namesMu  sync.RWMutex
-	names    *names
-	cache    *cache
-	current  *boot
-	failures []*Failure
-	limit    int // Of descriptors, if positive.
-	bad      badSectors
-	loss     Loss
-	ops      atomic.Int64
-	cutAt    int
-	killAt   int
-	shm      []byte
-	runtime  *Disk
-	cuts     int
-	injected int
-	broken   error
+	mu        sync.RWMutex
+	base      disk.FS
+	rand      *rand.Rand
+	namesMu   sync.RWMutex
+	names     *names
+	cache     *cache
+	current   *boot
+	failures  []*Failure
+	limit     int // Of descriptors, if positive.
+	bad       badSectors
+	tripwires map[uint64][]tripwire // By inode.
+	loss      Loss
+	ops       atomic.Int64
+	cutAt     int
+	killAt    int
+	shm       []byte
+	runtime   *Disk
+	cuts      int
+	injected  int
+	broken    error
 }
 
 // New wraps base, taking all that it holds as durable.
@@ -72,6 +73,8 @@ func New(base disk.FS, seed uint64) *Disk {
 		names: newNames(base),
 		cache: newCache(),
 		bad:   badSectors{},
+
+		tripwires: map[uint64][]tripwire{},
 	}
 }
 

@@ -4,7 +4,6 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
-	"log/slog"
 	"maps"
 	"slices"
 	"sync/atomic"
@@ -80,10 +79,10 @@ func (m *machine) collect(ctx context.Context) {
 		}
 		m.recorder.Record(func(h *check.History) { h.Collected = true })
 		for again := true; again && ctx.Err() == nil; again = m.recorder.Now() < m.start.Add(hit.To) {
-			patient, cancel := context.WithTimeout(ctx, m.Plan.Duration.Duration+drainTimeout)
+			patient, cancel := context.WithTimeout(ctx, m.start.Add(m.Plan.Duration.Duration+m.patience()).Sub(m.recorder.Now()))
 			_, err := m.collector().Whole(patient, 0)
 			if cancel(); err != nil {
-				slog.Warn("a collection did not finish", "error", err) // As it may not, while a server is down.
+				m.warn("a collection did not finish: " + err.Error()) // As it may not, while a server is down.
 			} else {
 				m.note(func(r *report.Record) { r.Collections++ })
 			}

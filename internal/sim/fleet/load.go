@@ -1,10 +1,10 @@
 package fleet
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
-	"log/slog"
 	"maps"
 	"net"
 	"os"
@@ -14,6 +14,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -25,6 +26,7 @@ import (
 	"vouch/internal/sim/check"
 	"vouch/internal/sim/fleet/distance"
 	"vouch/internal/sim/fleet/full"
+	"vouch/internal/sim/fleet/gauge"
 	"vouch/internal/sim/fleet/light"
 	"vouch/internal/sim/report"
 	"vouch/internal/sim/workload"
@@ -34,7 +36,7 @@ import (
 const (
 	// setupTimeout bounds each step before and after the run.
 	setupTimeout = 10 * time.Minute
-	// Once the last save is made, devices have this long to finish, plus the length of the run.
+	// drainTimeout is part of the default patience.
 	drainTimeout = time.Minute
 
 	changeBatch   = 2000
@@ -61,11 +63,13 @@ type load struct {
 	dir     string
 	folders []*light.Folder
 	blocks  light.Blocks
-	gauge   light.Gauge
+	gauge   gauge.Gauge
 	devices map[int]simulated
 	keeper  light.Keeper
 	traffic []distance.Counter // Between its devices and gateways, by site.
 	offices []light.Office
+	ports   map[int]int     // By device.
+	demand  workload.Demand // Only if it has full devices.
 }
 
 // RunLoad is a load process. Its full devices live in dir.
@@ -75,8 +79,9 @@ func RunLoad(ctx context.Context, kit *Kit, index int, dir string) error {
 	l := &load{part: part{Kit: kit, meter: newMeter()}, index: index, dir: dir, devices: map[int]simulated{}}
 	l.traffic = make([]distance.Counter, kit.Plan.Sites.Count+1)
 	l.offices = make([]light.Office, len(l.traffic))
-	l.meter.watch("light devices", loadParty(index), os.Getpid())
-	return l.takePart(ctx, loadParty(index), l.run)
+	l.ports = kit.neighbourPorts(kit.Loads[index])
+	l.meter.watch("light devices", loadName(index), os.Getpid())
+	return l.takePart(ctx, l.loadParty(index), l.run)
 }
 
 func (l *load) owns(device int) bool { return l.loadOf(device) == l.index }
@@ -98,8 +103,8 @@ func (l *load) run(ctx context.Context) error {
 		wait  func(simulated, context.Context) error
 		phase string
 	}{{simulated.Flush, phaseSaved}, {simulated.Sync, phaseDrained}} {
-		patient, cancel := context.WithTimeout(ctx, drainTimeout+l.Plan.Duration.Duration)
-		l.tryEveryDevice(patient, step.wait)
+		patient, cancel := context.WithTimeout(ctx, l.patience())
+		l.tryEveryDevice(patient, step.phase, step.wait)
 		if step.phase == phaseDrained { // A bed stops counting once all have reached that.
 			l.note(l.takeTraffic)
 		}
@@ -107,15 +112,17 @@ func (l *load) run(ctx context.Context) error {
 			return context.Cause(ctx)
 		}
 	}
+	reading, cancel := context.WithTimeout(ctx, cmp.Or(l.Patience.Duration, setupTimeout))
+	defer cancel()
+	l.tryEveryDevice(reading, "files-read", simulated.Inspect)
+	closeFleet()
 	patient, cancel := context.WithTimeout(ctx, setupTimeout)
 	defer cancel()
-	l.tryEveryDevice(patient, simulated.Inspect)
-	closeFleet()
 	var budget atomic.Int64
 	budget.Store(readBackBytes)
 	err := l.everyFolder(patient, func(ctx context.Context, f *light.Folder) error { return l.keeper.Audit(ctx, f, &budget, deviceNumber) })
 	if err != nil {
-		return fmt.Errorf("read the logs back: %w", err)
+		l.crashed(fmt.Errorf("%s could not read the logs back, so its folders will seem to have lost saves: %w", l.loadParty(l.index), err))
 	}
 	return l.reach(ctx, phaseAudited)
 }
@@ -131,6 +138,9 @@ func (l *load) takeTraffic(r *report.Record) {
 }
 
 func (l *load) setUp(run, fleetCtx context.Context) error {
+	if err := l.weighDemand(); err != nil {
+		return err
+	}
 	if err := l.reach(run, phaseServing); err != nil {
 		return err
 	}
@@ -167,6 +177,15 @@ func (l *load) setUp(run, fleetCtx context.Context) error {
 	}
 	warmHeap(l.heapSize())
 	return l.awaitStart(run)
+}
+
+func (l *load) weighDemand() error {
+	if *l.Plan.Full == 0 || l.FullLoads > 0 && l.index < l.lightLoads() {
+		return nil
+	}
+	l.demand = l.Plan.Demand()
+	left, err := roomIn(l.dir)
+	return cmp.Or(err, l.needs(l.demand)[l.Loads[l.index]].fitIn(left))
 }
 
 // holdPreload gives light devices the files that their folder starts with.
@@ -303,10 +322,12 @@ func (l *load) newDevice(ctx context.Context, cfg light.Config, roundTrip time.D
 	return full.New(full.Config{
 		Setup: full.Setup{
 			Number: cfg.Number, Seed: uint64(l.Plan.Seed), Dir: filepath.Join(l.dir, name),
-			Gateways: cfg.Gateways, Folders: numbers, Offset: l.recorder.Offset, RoundTrip: roundTrip,
+			Gateways: cfg.Gateways, Folders: numbers, Offset: l.recorder.Offset, RoundTrip: roundTrip, Port: l.ports[cfg.Number],
+			Share: full.ShareFor(float64(l.demand.Changes[cfg.Number])/l.Plan.Duration.Seconds(), l.QuietCores),
 		},
 		Credentials: cfg.Dialer.Credentials, Recorder: &l.recorder, Traffic: traffic, Entrance: entrance, OnCrash: l.crashed,
-		OnStart: func(pid int) { l.meter.watch("full devices", name, pid) },
+		Gauge: &l.gauge, OnTally: func(t report.Tally) { l.note(func(r *report.Record) { r.Tally.Add(t) }) },
+		OnStart: func(pid int) { l.meter.watch(fullRole, name, pid) },
 	})
 }
 
@@ -323,16 +344,20 @@ func (l *load) everyDevice(ctx context.Context, limit int, do func(simulated, co
 }
 
 // tryEveryDevice carries on past a device that fails, which the checker will notice.
-func (l *load) tryEveryDevice(ctx context.Context, do func(simulated, context.Context) error) {
-	var failed atomic.Int64
-	_ = l.everyDevice(ctx, 512, func(d simulated, ctx context.Context) error {
-		if do(d, ctx) != nil {
-			failed.Add(1)
+func (l *load) tryEveryDevice(ctx context.Context, phase string, do func(simulated, context.Context) error) {
+	const mostNamed = 10
+	var mu sync.Mutex
+	var failed []string
+	_ = inParallel(ctx, 512, slices.Sorted(maps.Keys(l.devices)), func(number int, ctx context.Context) error {
+		if do(l.devices[number], ctx) != nil {
+			mu.Lock()
+			defer mu.Unlock()
+			failed = append(failed, deviceName(number))
 		}
 		return nil
 	})
-	if failed.Load() > 0 {
-		slog.Warn("some devices did not finish", "count", failed.Load())
+	if len(failed) > 0 {
+		l.warn(fmt.Sprintf("%d devices of %s did not reach %s: %s", len(failed), l.loadParty(l.index), phase, strings.Join(failed[:min(len(failed), mostNamed)], ", ")))
 	}
 }
 

@@ -72,7 +72,7 @@ func RunMachine(ctx context.Context, kit *Kit, host, dir, deviceDir string, prog
 // Leads reports whether a machine hosts the rendezvous and gathers the records.
 func (l Layout) Leads(host string) bool { return host == hostOf(l.Rendezvous) }
 
-func (m *machine) hostRendezvous(news *bulletin) (stop func(), err error) {
+func (m *machine) hostRendezvous(board *bulletin) (stop func(), err error) {
 	records := filepath.Join(m.dir, RecordsDir)
 	if err := os.MkdirAll(records, 0o700); err != nil {
 		return nil, err
@@ -92,13 +92,13 @@ func (m *machine) hostRendezvous(news *bulletin) (stop func(), err error) {
 	served := make(chan struct{})
 	go func() {
 		defer close(served)
-		rendezvous.Serve(ctx, listener, m.admin.Dialer.Credentials, m.parties(), records, news.hear)
+		rendezvous.Serve(ctx, listener, m.admin.Dialer.Credentials, m.parties(), records, board.hear, board.say)
 	}()
 	return func() { cancel(); <-served; m.admin.Close() }, nil
 }
 
 func (m *machine) runLoad(ctx context.Context, index int) error {
-	name := loadParty(index)
+	name := loadName(index)
 	var launcher []string
 	if m.FullYield && index >= m.lightLoads() {
 		launcher = []string{"chrt", "--idle", "0"}
@@ -130,7 +130,8 @@ func (m *machine) run(ctx context.Context) error {
 			s.stop()
 		}
 	}()
-	if err := errors.Join(m.startServers(), m.awaitServers(ctx)); err != nil {
+	go m.watchRoom(ctx)
+	if err := errors.Join(m.startServers(), m.awaitServers(ctx, readyTimeout)); err != nil {
 		return err
 	}
 	if err := m.reach(ctx, phaseServing); err != nil {
@@ -153,17 +154,31 @@ func (m *machine) run(ctx context.Context) error {
 	if err := m.play(ctx); err != nil {
 		return err
 	}
-	if err := m.awaitServers(ctx); err != nil {
-		m.crashed(err)
-	}
 	if err := m.reach(ctx, phaseSaved, phaseDrained); err != nil {
 		return err
 	}
 	m.note(func(r *report.Record) { r.Traffic = m.meter.takeTraffic() })
-	if err := m.checkBlocks(ctx); err != nil {
-		return fmt.Errorf("fsck: %w", err)
+	if err := m.reach(ctx, phaseAudited); err != nil || len(m.servers) == 0 && !m.Leads(m.host) {
+		return err
 	}
-	return m.reach(ctx, phaseAudited)
+	return m.checkServers(ctx)
+}
+
+// checkServers holds no machine of devices, since a wiped server may take longer to refill than the run took to fill it.
+func (m *machine) checkServers(ctx context.Context) error {
+	if err := m.reach(ctx, phaseDismissed); err != nil {
+		return err
+	}
+	if err := m.awaitServers(ctx, readyTimeout+3*m.Plan.Duration.Duration); err != nil {
+		m.crashed(err)
+	}
+	if err := m.reach(ctx, phaseRecovered); err != nil {
+		return err
+	}
+	if err := m.checkBlocks(ctx); err != nil {
+		m.crashed(fmt.Errorf("fsck: %w", err)) // The history is still worth judging.
+	}
+	return m.reach(ctx, phaseChecked)
 }
 
 func (m *machine) startServers() error {
@@ -188,8 +203,8 @@ func (m *machine) startServers() error {
 	return nil
 }
 
-func (m *machine) awaitServers(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, readyTimeout)
+func (m *machine) awaitServers(ctx context.Context, patience time.Duration) error {
+	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	return inParallel(ctx, len(m.servers), m.servers, func(s *server, ctx context.Context) error {
 		if err := node.AwaitReady(ctx, "http://"+s.HTTP+"/ready"); err != nil {
@@ -202,7 +217,7 @@ func (m *machine) awaitServers(ctx context.Context) error {
 func (m *machine) play(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { m.measure(ctx); return nil })
-	group.Go(func() error { m.beat(ctx, m.nameOf(m.host), new(odometer).advance); return nil })
+	group.Go(func() error { m.beat(ctx, m.nameOf(m.host), m.pulse()); return nil })
 	group.Go(func() error { m.countWork(ctx); return nil })
 	group.Go(func() error { m.collect(ctx); return nil })
 	group.Go(func() error { return m.removeMembers(ctx) })

@@ -1,6 +1,7 @@
 package fleet
 
 import (
+	"os"
 	"sync"
 
 	"github.com/prometheus/procfs"
@@ -8,6 +9,8 @@ import (
 	"vouch/internal/identity"
 	"vouch/internal/sim/report"
 )
+
+const fullRole = "full devices"
 
 // meter follows the CPU and memory of named processes, through their restarts.
 type meter struct {
@@ -42,7 +45,7 @@ func (m *meter) each(visit func(w *watched, cpuSeconds float64, resident int64))
 	for _, w := range m.watched {
 		if process, err := procfs.NewProc(w.pid); err == nil {
 			if stat, err := process.Stat(); err == nil {
-				visit(w, stat.CPUTime(), int64(stat.ResidentMemory()))
+				visit(w, stat.CPUTime(), w.resident(process, stat))
 				if w.Role == string(identity.Gateway) {
 					m.addTraffic(w, process, stat.CPUTime())
 				}
@@ -50,6 +53,15 @@ func (m *meter) each(visit func(w *watched, cpuSeconds float64, resident int64))
 			}
 		}
 	}
+}
+
+// resident leaves out what a full device has in common with all the others: the program's pages.
+func (w *watched) resident(process procfs.Proc, stat procfs.ProcStat) int64 {
+	if w.Role != fullRole {
+		return int64(stat.ResidentMemory())
+	}
+	pages, _ := process.Statm() // It may just have ended.
+	return int64(pages.Resident-pages.Shared) * int64(os.Getpagesize())
 }
 
 // addTraffic takes all that a gateway reads and writes for traffic, since it keeps no data.

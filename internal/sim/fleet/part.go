@@ -14,7 +14,7 @@ import (
 	"vouch/internal/sim/report"
 )
 
-// The phases that every part reaches before any goes on, in order.
+// The phases that every part reaches before any goes on, in order. Those without servers leave after the audit.
 const (
 	phaseServing   = "servers-ready"
 	phaseFounded   = "folders-created"
@@ -23,6 +23,9 @@ const (
 	phaseSaved     = "saves-acknowledged"
 	phaseDrained   = "saves-delivered"
 	phaseAudited   = "logs-read-back"
+	phaseDismissed = "devices-machines-done"
+	phaseRecovered = "servers-ready-again"
+	phaseChecked   = "blocks-checked"
 	phaseHandedIn  = "records-handed-in"
 )
 
@@ -75,7 +78,7 @@ func (p *part) takePart(ctx context.Context, name string, role func(context.Cont
 	})
 	reader, writer := io.Pipe()
 	go p.note(func(r *report.Record) { writer.CloseWithError(gob.NewEncoder(writer).Encode(r)) })
-	if err := p.party.HandIn(ctx, reader); err != nil {
+	if err := p.party.HandIn(ctx, reader); err != nil || name != machineParty(hostOf(p.Rendezvous)) {
 		return err
 	}
 	return p.reach(ctx, phaseHandedIn)
@@ -99,6 +102,7 @@ func (p *part) injected() { p.note(func(r *report.Record) { r.Faults++ }) }
 
 func (p *part) crashed(err error) {
 	p.note(func(r *report.Record) { r.Crashes = append(r.Crashes, err.Error()) })
+	p.tell(news{Warning: err.Error()})
 }
 
 func (p *part) meet(ctx context.Context, phase string, message []byte) (rendezvous.Release, error) {

@@ -10,6 +10,7 @@ import (
 
 	"github.com/prometheus/procfs"
 
+	"vouch/internal/cli/cliutil"
 	"vouch/internal/sim/report"
 )
 
@@ -22,9 +23,25 @@ func (p *part) beat(ctx context.Context, host string, take func() report.Pulse) 
 		pulse := take()
 		pulse.Host, pulse.Second = host, int(at/time.Second)
 		p.note(func(r *report.Record) { r.Pulses = append(r.Pulses, pulse) })
-		news, _ := json.Marshal(pulse) // It has only plain fields.
-		go p.party.Tell(ctx, news)
+		p.tell(news{Pulse: pulse})
 	}
+}
+
+// news is a pulse or a warning, on its way to the leading machine.
+type news struct {
+	Pulse   report.Pulse
+	Warning string
+}
+
+func (p *part) tell(n news) {
+	text, _ := json.Marshal(n) // It has only plain fields.
+	go p.party.Tell(context.Background(), text)
+}
+
+// warn tells of something that may spoil the run, at once and in the report.
+func (p *part) warn(warning string) {
+	p.note(func(r *report.Record) { r.Warnings = append(r.Warnings, warning) })
+	p.tell(news{Warning: warning})
 }
 
 // bulletin prints a line for each interval, soon after the first pulse of it is in.
@@ -34,11 +51,18 @@ type bulletin struct {
 	pulses map[int][]report.Pulse
 }
 
-func (b *bulletin) hear(news []byte) {
-	var pulse report.Pulse
-	if json.Unmarshal(news, &pulse) != nil {
+func (b *bulletin) say(remark string) { fmt.Fprintln(b.out, " ", cliutil.Text(remark)) }
+
+func (b *bulletin) hear(text []byte) {
+	var n news
+	if json.Unmarshal(text, &n) != nil {
 		return
 	}
+	if n.Warning != "" {
+		b.say("WARNING: " + n.Warning)
+		return
+	}
+	pulse := n.Pulse
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	if b.pulses[pulse.Second] = append(b.pulses[pulse.Second], pulse); len(b.pulses[pulse.Second]) == 1 {

@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"slices"
 	"time"
+
+	"github.com/dustin/go-humanize"
 )
 
 // PulseInterval is the time that a Pulse covers.
@@ -16,13 +18,15 @@ type Pulse struct {
 	Second int    `json:"second"`
 
 	// Of a machine. Busy includes Stolen, and bytes are those of its network cards.
-	Busy     float64 `json:"busy,omitzero"`
-	Stolen   float64 `json:"stolen,omitzero"`
-	BytesIn  uint64  `json:"bytes_in,omitzero"`
-	BytesOut uint64  `json:"bytes_out,omitzero"`
-	Packets  uint64  `json:"packets,omitzero"` // Both ways.
+	Busy       float64 `json:"busy,omitzero"`
+	Stolen     float64 `json:"stolen,omitzero"`
+	BytesIn    uint64  `json:"bytes_in,omitzero"`
+	BytesOut   uint64  `json:"bytes_out,omitzero"`
+	Packets    uint64  `json:"packets,omitzero"` // Both ways.
+	FreeMemory uint64  `json:"free_memory_bytes,omitzero"`
+	FreeDisk   uint64  `json:"free_disk_bytes,omitzero"`
 
-	// Of light devices: the age of small files on arrival, and how many had to be asked for.
+	// Of devices: the age of small files on arrival, and how many of them light ones had to ask for.
 	Arrivals Latency `json:"arrivals_ms,omitzero"`
 	Fetched  int     `json:"fetched,omitzero"`
 	Connects int     `json:"connects,omitzero"`
@@ -31,7 +35,9 @@ type Pulse struct {
 // Glance sums up the pulses of one interval in a line.
 func Glance(pulses []Pulse) string {
 	var arrivals, fetched, connects int
+	var memory, disk uint64
 	for _, p := range pulses {
+		memory, disk = least(memory, p.FreeMemory), least(disk, p.FreeDisk)
 		arrivals, fetched, connects = arrivals+p.Arrivals.Count, fetched+p.Fetched, connects+p.Connects
 	}
 	seconds := PulseInterval.Seconds()
@@ -46,8 +52,9 @@ func Glance(pulses []Pulse) string {
 		}
 		return fmt.Sprintf("%.0f", value(known[0]))
 	}
-	return fmt.Sprintf("%.0f arrivals/s, %d%% fetched; ms p50 %s, p99 %s; %% busy %s; MB/s %s; %d connects",
+	return fmt.Sprintf("%.0f arrivals/s, %d%% fetched; ms p50 %s, p99 %s; %% busy %s; MB/s %s; %d connects; least free: memory %s, disk %s",
 		float64(arrivals)/seconds, 100*fetched/max(arrivals, 1),
 		spread(func(p Pulse) float64 { return float64(p.Arrivals.P50) }), spread(func(p Pulse) float64 { return float64(p.Arrivals.P99) }),
-		spread(func(p Pulse) float64 { return 100 * p.Busy }), spread(func(p Pulse) float64 { return float64(p.BytesIn+p.BytesOut) / 1e6 / seconds }), connects)
+		spread(func(p Pulse) float64 { return 100 * p.Busy }), spread(func(p Pulse) float64 { return float64(p.BytesIn+p.BytesOut) / 1e6 / seconds }), connects,
+		humanize.IBytes(memory), humanize.IBytes(disk))
 }

@@ -33,6 +33,8 @@ type Record struct {
 	RaisedThresholds int
 	Blocks           *Blocks
 	Crashes          []string
+	Warnings         []string
+	Tally            Tally
 }
 
 // Blocks is the state of the retained blocks after the run.
@@ -42,7 +44,8 @@ type Blocks struct {
 	Read bool `json:"every_copy_read"`
 }
 
-// Usage is what one server, load process or full device used. Memory is resident.
+// Usage is what one server, load process or full device used. Memory is resident, but for full devices
+// leaves out the program, which they all share.
 type Usage struct {
 	Role       string
 	CPUSeconds float64

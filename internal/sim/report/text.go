@@ -14,6 +14,8 @@ import (
 // mostOverdue is the share of packets that a bed may pass on late before the report says so.
 const mostOverdue = 0.1
 
+const mostWarnings = 20
+
 func overdueShare(hosts []Host) float64 {
 	var overdue, all int64
 	for _, h := range hosts {
@@ -34,6 +36,9 @@ func (r *Report) WriteText(out io.Writer) error {
 	row("all", r.SaveToLast)
 	for _, group := range slices.Concat(r.ByFolderSize, r.ByFileSize, r.ByKind, r.ByAuthor) {
 		row("  "+group.Name, group.Latency)
+	}
+	if len(r.Events) > 0 {
+		row("all outside events", r.Calm)
 	}
 	row("up to 1 MiB", r.SmallToLast)
 	row("  of which, after the acknowledgment", r.Acknowledged)
@@ -102,9 +107,22 @@ func (r *Report) WriteText(out io.Writer) error {
 		count := float64(m.Count)
 		line("%s\t%d\t%d\t%.0f%%\t%.0f%%\t%.0f\t%.0f", m.Roles, m.Count, m.Cores, 100*m.Busy, 100*m.Busiest, m.BytesPerS/1e6/count, m.PacketsPerS/count)
 	}
+	if len(r.Strains) > 1 {
+		const mostShown = 8
+		line("\nBusiest machines\troles\tbusy\tat worst\tleast free memory\tdisk")
+		for _, s := range r.Strains[:min(len(r.Strains), mostShown)] {
+			line("%s\t%s\t%.0f%%\t%.0f%%\t%s\t%s", s.Host, s.Roles, 100*s.Busy, 100*s.MostBusy, humanize.IBytes(s.LeastMemory), humanize.IBytes(s.LeastDisk))
+		}
+	}
 
 	line("\nThe brake counted every commit. Its threshold was raised in the busiest %d of %d folders", r.RaisedThresholds, r.Folders)
-	line("\n%d faults, %d collections: %d poisoned, %d lost, %d undelivered, %d over 10 s", r.FaultsInjected, r.Collections, r.Poisoned, r.Lost, r.Undelivered, r.Over10s)
+	line("\n%d faults (%d of devices), %d collections: %d poisoned, %d lost, %d undelivered, %d over 10 s", r.FaultsInjected, r.DeviceFaults, r.Collections, r.Poisoned, r.Lost, r.Undelivered, r.Over10s)
+	if d := r.Damage; d.Flipped > 0 {
+		line("%d bits flipped, and %d found. Until repaired, ms: p50 %s, p99 %s, max %s", d.Flipped, d.Repaired.Count, d.Repaired.P50, d.Repaired.P99, d.Repaired.Max)
+	}
+	if len(r.Sites) > 0 && r.Devices.Full > 0 {
+		line("Full devices took %s from neighbours, and gave them %d wrong pieces", size(r.Neighbours.Bytes), r.Neighbours.WrongPieces)
+	}
 	line("Small saves: %d over 250 ms, %d over 1 s, %d over 10 s", r.SmallOver.QuarterSecond, r.SmallOver.Second, r.SmallOver.TenSeconds)
 	middle, end := r.Timeline[(len(r.Timeline)-1)/2], r.Timeline[len(r.Timeline)-1]
 	line("Saves on their way: %d uncommitted and %d unread halfway, %d and %d at the end", middle.Uncommitted, middle.Unread, end.Uncommitted, end.Unread)
@@ -115,6 +133,9 @@ func (r *Report) WriteText(out io.Writer) error {
 	}
 	if r.LateAllowed {
 		line("The run did not start its servers, so promise 4's 10 s were counted only from its end.")
+	}
+	for _, warning := range r.Warnings[:min(len(r.Warnings), mostWarnings)] {
+		line("WARNING: %s", cliutil.Text(warning))
 	}
 	if len(r.Violations) == 0 {
 		line("Every promise was kept.")

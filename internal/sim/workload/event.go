@@ -21,6 +21,12 @@ type Event struct {
 	// Folders, if set, is how many of the busiest get all of a burst's excess.
 	Folders int   `toml:"folders"`
 	Bytes   int64 `toml:"bytes"`
+	// Scattered strikes the victims one by one for as long as the event lasts.
+	Scattered bool `toml:"scattered"`
+	// SameDevices takes the victims of the event listed before this one.
+	SameDevices bool `toml:"same_devices"`
+	// Files gives each full victim of a power cut one more folder, with this many files.
+	Files int `toml:"files"`
 }
 
 // EventKind says what an event does.
@@ -67,6 +73,9 @@ var (
 
 func (k EventKind) needsDisk() bool { return k == BitFlip || k == RewindTime || k == StaleIndex }
 
+// HitsDisks reports whether an event aims at full devices first.
+func (k EventKind) HitsDisks() bool { return k.needsDisk() || k == PowerCut }
+
 // HitsServers reports whether events of this kind have a role or a zone.
 func (k EventKind) HitsServers() bool { return slices.Contains(serverEvents, k) }
 
@@ -100,7 +109,7 @@ func (w Workload) until(e Event) time.Duration {
 	return e.At.Duration + min(lasts, w.Duration.Duration-e.At.Duration)
 }
 
-func (e Event) check(w Workload) (p problems) {
+func (e Event) check(w Workload, before Event) (p problems) {
 	duration := w.Duration.Duration
 	p.unless(slices.Contains(eventKinds, e.Kind), "the kind %q is unknown: choose from %v", e.Kind, eventKinds)
 	p.unless(e.At.Duration >= 0 && e.At.Duration <= duration, "at is %s, outside the run of %s", e.At, duration)
@@ -119,6 +128,13 @@ func (e Event) check(w Workload) (p problems) {
 	p.unless(e.Kind != SiteCut || e.count() <= w.Sites.Count, "site_cut hits %d sites, but sites.count is %d", e.count(), w.Sites.Count)
 	p.unless(e.Kind != BadSources || w.Sites.Count > 0, "bad_sources needs [sites], since only there do devices have neighbours")
 	p.unless(e.Kind != SlowSources || w.Sites.DeviceMbit > 0, "slow_sources needs sites.device_mbit, of which it leaves a tenth")
+	p.unless(!e.Scattered || (e.Kind == BitFlip || e.Kind == RewindTime) && e.Lasts != nil, "only a bit_flip or a rewind_time that lasts can be scattered")
+	p.unless(e.Files == 0 || e.Kind == PowerCut, "%s takes no files", e.Kind)
+	p.between("files", float64(e.Files), 0, maxArchiveFiles)
+	if e.SameDevices {
+		p.unless(e.Kind.HitsDisks() && before.Kind.HitsDisks(), "same_devices needs this event and the one before it to be faults of devices' disks or power")
+		p.unless(e.Count == 0, "with same_devices it takes no count")
+	}
 	if e.Kind == Burst {
 		p.unless(e.Factor > 0 && e.Factor <= 1000, "burst needs a factor above 0, up to 1000")
 		p.between("folders", float64(e.Folders), 0, maxDevices)

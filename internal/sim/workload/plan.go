@@ -12,7 +12,7 @@ import (
 )
 
 const (
-	// archiveMembers is how many full devices share each files_on_full folder.
+	// archiveMembers is how many full devices share each archive.
 	archiveMembers = 30
 	// preloadBudget bounds the bytes stored before a run, by capping each file.
 	preloadBudget   = 1 << 30
@@ -50,25 +50,35 @@ type Hit struct {
 	Sites    []int // Those that are cut off. Their devices are the victims.
 }
 
+// Strike is the event as its nth victim meets it.
+func (h Hit) Strike(nth int) Hit {
+	if h.Scattered {
+		h.From += (h.To - h.From) / time.Duration(len(h.Victims)) * time.Duration(nth)
+		h.To = h.From
+	}
+	return h
+}
+
 // NewPlan makes the choices for a workload whose Full is settled, on a cluster
 // with this many servers of each role.
 func NewPlan(w Workload, servers map[identity.Role]int) *Plan {
 	p := &Plan{Workload: w, dark: map[int][]Hit{}, leaving: map[membership]bool{}}
 	p.dealFolders()
-	files := 1
-	for _, share := range p.Shares {
-		files += share.Files
-	}
-	p.PreloadCap = max(preloadBudget/int64(files), smallestPreload)
 	for number, event := range w.Events {
 		hit := p.aim(number, event, servers[event.Role])
 		p.Hits = append(p.Hits, hit)
+		p.addArchives(p.fullOf(hit.Victims), event.Files)
 		if event.Kind == PowerCut || event.Kind == StaleIndex {
 			for _, device := range hit.Victims {
 				p.dark[device] = append(p.dark[device], hit)
 			}
 		}
 	}
+	files := 1
+	for _, share := range p.Shares {
+		files += share.Files
+	}
+	p.PreloadCap = max(preloadBudget/int64(files), smallestPreload)
 	slices.SortStableFunc(p.Hits, func(a, b Hit) int { return cmp.Compare(a.From, b.From) })
 	for i, hit := range p.Hits {
 		if hit.Kind == SlowSources || hit.Kind == BadSources || hit.Kind == RemoveMembers {
@@ -100,11 +110,20 @@ func (p *Plan) dealFolders() {
 		}
 	}
 	rng.Shuffle(len(p.Shares), func(i, j int) { p.Shares[i], p.Shares[j] = p.Shares[j], p.Shares[i] })
-	if p.Folders.FilesOnFull > 0 {
-		for members := range slices.Chunk(rng.Perm(*p.Full), archiveMembers) {
-			p.Shares = append(p.Shares, Share{Members: members, Files: p.Folders.FilesOnFull})
+	p.addArchives(rng.Perm(*p.Full), p.Folders.FilesOnFull)
+}
+
+// addArchives gives each device a folder in which nothing is saved.
+func (p *Plan) addArchives(devices []int, files int) {
+	if files > 0 {
+		for members := range slices.Chunk(devices, archiveMembers) {
+			p.Shares = append(p.Shares, Share{Members: members, Files: files})
 		}
 	}
+}
+
+func (p *Plan) fullOf(devices []int) []int {
+	return slices.DeleteFunc(slices.Clone(devices), func(device int) bool { return !p.IsFull(device) })
 }
 
 // newDeck shuffles the devices, with those in hand at the bottom.
@@ -120,6 +139,8 @@ func (p *Plan) aim(number int, event Event, servers int) Hit {
 	rng, count := p.stream(streamEvents, number), event.count()
 	hit := Hit{Event: event, Number: number, From: event.At.Duration, To: p.until(event)}
 	switch kind := event.Kind; {
+	case event.SameDevices:
+		hit.Victims = p.fullOf(p.Hits[number-1].Victims)
 	case kind.HitsServers():
 		hit.Victims = sample(rng, servers, count)
 	case kind.needsDisk():

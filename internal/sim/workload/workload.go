@@ -15,11 +15,12 @@ import (
 
 // Limits that keep a mistyped number from exhausting a machine.
 const (
-	maxDevices     = 2_000_000
-	maxMemberships = 50_000_000
-	maxFiles       = 200_000_000
-	maxSaves       = 1_000_000_000
-	maxSkew        = 10
+	maxDevices      = 2_000_000
+	maxMemberships  = 50_000_000
+	maxFiles        = 200_000_000
+	maxSaves        = 1_000_000_000
+	maxSkew         = 10
+	maxArchiveFiles = 1_000_000
 )
 
 // Workload is a workload file.
@@ -143,7 +144,7 @@ func (w Workload) Check() error {
 	folders, saves := w.Folders, w.Saves
 	p.between("folders.count", float64(folders.Count), 1, maxDevices)
 	p.between("folders.files", float64(folders.Files), 0, float64(maxFiles/max(folders.Count, 1)))
-	p.between("folders.files_on_full", float64(folders.FilesOnFull), 0, 1e6)
+	p.between("folders.files_on_full", float64(folders.FilesOnFull), 0, maxArchiveFiles)
 	p.between("folders.skew", folders.Skew, 0, maxSkew)
 	p.weights("folders.members", folders.weights())
 	memberships := 0.0
@@ -163,10 +164,12 @@ func (w Workload) Check() error {
 	for _, kind := range slices.Sorted(maps.Keys(saves.Kinds)) {
 		p.unless(slices.Contains(Kinds, kind), "saves.kinds has the unknown kind %q: choose from %v", kind, Kinds)
 	}
+	var before Event
 	for i, event := range w.Events {
-		for _, problem := range event.check(w) {
+		for _, problem := range event.check(w, before) {
 			p = append(p, fmt.Errorf("event %d: %w", i+1, problem))
 		}
+		before = event
 	}
 	p.between("zones", float64(w.Zones), 0, maxZones)
 	p.unless(w.Bed.ZoneRoundTrip.Duration == 0 || w.Zones > 1, "bed.zone_round_trip needs zones = 2 or more")
@@ -210,7 +213,7 @@ func (w Workload) ChooseFull(limit int) Workload {
 	}
 	full := max(w.Devices/40, min(w.Devices/2, 4), 1)
 	for _, event := range w.Events {
-		if event.Kind.needsDisk() || event.Kind == PowerCut {
+		if event.Kind.HitsDisks() {
 			full = max(full, event.Count)
 		}
 	}

@@ -17,6 +17,8 @@ import (
 	"vouch/internal/sim/fleet/bed"
 	"vouch/internal/sim/fleet/child"
 	"vouch/internal/sim/fleet/distance"
+	"vouch/internal/sim/fleet/gauge"
+	"vouch/internal/sim/report"
 	"vouch/internal/sim/workload"
 )
 
@@ -31,6 +33,8 @@ type Config struct {
 	Credentials *identity.Credentials
 	Recorder    *check.Recorder
 	Traffic     *distance.Counter
+	Gauge       *gauge.Gauge
+	OnTally     func(report.Tally)
 	Entrance    bed.Entrance // To the network that its process runs on.
 	// OnStart hears of each process, and OnCrash of one that ended unbidden.
 	OnStart func(pid int)
@@ -76,7 +80,7 @@ func (d *Device) Start(context.Context) error {
 func (d *Device) spawn() error {
 	var process *child.Process
 	err := d.Entrance.Within(func() (err error) {
-		process, err = child.Start(filepath.Join(d.Dir, "log"), d.listen, Command)
+		process, err = child.StartThrough([]string{"env", fmt.Sprint("GOMAXPROCS=", d.Cores)}, filepath.Join(d.Dir, "log"), d.listen, Command)
 		return err
 	})
 	if err != nil {
@@ -105,6 +109,10 @@ func (d *Device) listen(out io.Reader) {
 	for n := (note{}); decoder.Decode(&n) == nil; n = (note{}) {
 		d.Traffic.Received.Add(n.Received)
 		d.Traffic.Sent.Add(n.Sent)
+		d.Gauge.Add(n.Reading)
+		if n.Tally != nil {
+			d.OnTally(*n.Tally)
+		}
 		if n.History != nil {
 			d.Recorder.Record(func(h *check.History) { h.Merge(n.History) })
 		}

@@ -11,12 +11,17 @@ import (
 	"slices"
 	"syscall"
 
+	"vouch/internal/sim/check"
 	"vouch/internal/sim/faultdisk"
+	"vouch/internal/sim/report"
 	"vouch/internal/sim/workload"
 )
 
 // suffer carries out an event, and reports whether it ends the process.
 func (p *process) suffer(kind workload.EventKind) (over bool, _ error) {
+	if switchesOff(kind) {
+		p.send(note{Tally: p.tally(p.recorder.Now())})
+	}
 	switch kind {
 	case workload.PowerCut:
 		return true, errors.Join(p.tear(), p.disk.CutPower())
@@ -87,12 +92,33 @@ func (p *process) flipBit() error {
 	}
 	name := names[p.rand.IntN(len(names))]
 	p.keep(filepath.Join(stateDir(p.Dir), name), true)
-	_, err = p.disk.Damage(faultdisk.Damage{Rot: faultdisk.FlipBit, Name: name, Offset: faultdisk.Anywhere})
-	if err != nil && !errors.Is(err, faultdisk.ErrNothingToDamage) && !errors.Is(err, fs.ErrNotExist) {
+	if err := p.flipBitIn(name); err != nil && !errors.Is(err, faultdisk.ErrNothingToDamage) && !errors.Is(err, fs.ErrNotExist) {
 		return fmt.Errorf("flip a bit: %w", err)
 	}
 	if p.rand.IntN(2) == 0 {
 		p.spotCheck(arrival{place: place{folder, path.Base(name)}})
 	}
 	return nil
+}
+
+func (p *process) flipBitIn(name string) error {
+	file, err := os.Open(filepath.Join(stateDir(p.Dir), name))
+	if err != nil {
+		return err
+	}
+	found := func(offset int64, bad byte) {
+		p.repairs.found(p.ctx, &flip{file, offset, [1]byte{bad}}, p.recorder.Now)
+	}
+	if _, err := p.disk.Damage(faultdisk.Damage{Rot: faultdisk.FlipBit, Name: name, Offset: faultdisk.Anywhere, OnRead: found}); err != nil {
+		return errors.Join(err, file.Close())
+	}
+	p.flips++
+	return nil
+}
+
+// tally ends this life's count of faults. Repairs that are still under way end at the given time.
+func (p *process) tally(end check.Time) *report.Tally {
+	return &report.Tally{
+		Flips: p.flips, Repairs: p.repairs.take(end), FromNeighbours: p.client.Status().ReceivedFrom.Site, WrongPieces: p.liar.Spoilt.Load(),
+	}
 }

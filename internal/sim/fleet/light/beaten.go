@@ -14,14 +14,16 @@ import (
 func (l *local) requests() race.Ops { return race.Of(l.ops, (*op).request) }
 
 // noteRival runs before the cursor passes a revision.
-func (l *local) noteRival(r *wire.Revision) {
+func (l *local) noteRival(r *wire.Revision, device string) {
 	if len(l.ops) == 0 || r.Deleted {
 		return
 	}
 	if last, ops := l.member.at(l.id, l.member.cursor()), l.requests(); ops.Has(r.Id) {
 		l.loss = nil
-	} else if last != nil && !entry.SameContent(last.content, r.Content) {
+	} else if last != nil && (!entry.SameContent(last.content, r.Content) || l.shown == nil && last.name != string(r.Place.Name)) {
 		l.loss = ops.Beaten(last.parent, ops[len(ops)-1].Id)
+	} else if last == nil && race.Revives(r, device) {
+		l.loss = ops.Beaten(r.Parent, ops[len(ops)-1].Id)
 	}
 }
 
@@ -50,6 +52,10 @@ func (l *local) takesBeneath(head *file) bool {
 
 // giveWay parts a file from those of its ops that cannot change it any more.
 func (l *local) giveWay(head *file) {
+	if head == nil && l.mayGiveWay() && l.requests().LeaveDeleted() {
+		l.show(nil)
+		l.passSaves(0, l.member.local(wire.CopyID(l.ops[0].Op.Id, 0)), "")
+	}
 	v := l.verdict(head)
 	if v.Way != race.ComeBack && !v.Lost {
 		return

@@ -73,9 +73,9 @@ func (d *Device) Learn(update *wire.Update) error {
 // fallBehind notes a revision before the cursor passes it.
 func (d *Device) fallBehind(m *membership, r *wire.Revision) *local {
 	l := m.local(r.File)
-	l.noteRival(r)
+	l.noteRival(r, d.name)
 	if l.latest = r; l.since == 0 && (r.Device != d.name || len(l.ops) == 0) {
-		l.since = r.Seq
+		l.since = min(r.Seq, m.cursor()+1) // A snapshot may have skipped others.
 	}
 	return l
 }

@@ -1,6 +1,7 @@
 package light
 
 import (
+	"cmp"
 	"crypto/rand"
 	"encoding/binary"
 	"slices"
@@ -85,7 +86,7 @@ func (d *Device) run(m *membership, key appKey, a *app) {
 
 // open waits, as an application's read would, for bytes that are on their way.
 func (d *Device) open(m *membership, name string) *file {
-	if l := m.coming(name); l != nil {
+	if l := cmp.Or(m.coming(name), m.names[name]); l != nil {
 		for before := l.shown; l.wanted && l.shown == before && d.connected; {
 			d.progress.Wait()
 		}

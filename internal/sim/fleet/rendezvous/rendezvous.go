@@ -32,15 +32,19 @@ type Host struct {
 	failed  context.Context
 	fail    context.CancelCauseFunc
 
-	mu      sync.Mutex
-	phases  map[string]*phase
-	retired map[string]bool
+	mu       sync.Mutex
+	phases   map[string]*phase
+	retired  map[string]bool
+	handedIn map[string]bool
+	roll     int
+	heard    map[string]int // By party: the roll call before its last request.
 }
 
 type phase struct {
-	arrived map[string]bool
-	release Release
-	done    chan struct{}
+	arrived   map[string]bool
+	firstRoll int
+	release   Release
+	done      chan struct{}
 }
 
 // Release is what every party learns when the last one has arrived.
@@ -50,20 +54,25 @@ type Release struct {
 }
 
 // Serve hosts the named parties until ctx ends, and keeps their records in dir.
-// It passes their news to hear. Only holders of an administrator's credentials get in.
-func Serve(ctx context.Context, listener net.Listener, credentials *identity.Credentials, parties []string, dir string, hear func(news []byte)) {
-	h := &Host{parties: parties, dir: dir, hear: hear, phases: map[string]*phase{}, retired: map[string]bool{}}
+// It passes their news to hear, and what it notices of them to say. Only holders of an administrator's credentials get in.
+func Serve(ctx context.Context, listener net.Listener, credentials *identity.Credentials, parties []string, dir string, hear func(news []byte), say func(string)) {
+	h := &Host{parties: parties, dir: dir, hear: hear, phases: map[string]*phase{}, retired: map[string]bool{}, handedIn: map[string]bool{}, heard: map[string]int{}}
 	h.failed, h.fail = context.WithCancelCause(context.WithoutCancel(ctx))
 	defer h.fail(errors.New("the run is over"))
+	go h.callRolls(h.failed, say)
 	mux := http.NewServeMux()
 	for step, handle := range map[string]func(party string, w http.ResponseWriter, r *http.Request) error{
 		"clock": h.clock, "attend": h.attend, "arrive": h.arrive, "tell": h.tell, "record": h.record, "leave": h.leave,
 	} {
 		mux.HandleFunc("POST /"+step+"/{party}", func(w http.ResponseWriter, r *http.Request) {
 			peer, err := identity.PeerOf(r.TLS.PeerCertificates[0])
-			if party := r.PathValue("party"); err != nil || peer.Role != identity.Admin || !slices.Contains(parties, party) {
+			party := r.PathValue("party")
+			if err != nil || peer.Role != identity.Admin || !slices.Contains(parties, party) {
 				http.Error(w, "not a part of this run", http.StatusForbidden)
-			} else if err := handle(party, w, r); err != nil {
+				return
+			}
+			h.hearFrom(party)
+			if err := handle(party, w, r); err != nil {
 				http.Error(w, err.Error(), http.StatusConflict)
 			}
 		})
@@ -99,7 +108,7 @@ func (h *Host) attend(party string, _ http.ResponseWriter, r *http.Request) erro
 	}
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	if !h.retired[party] {
+	if !h.retired[party] && !h.handedIn[party] {
 		h.fail(fmt.Errorf("%s vanished", party))
 	}
 	return context.Cause(h.failed)
@@ -124,15 +133,13 @@ func (h *Host) arrive(party string, w http.ResponseWriter, r *http.Request) erro
 	h.mu.Lock()
 	p := h.phases[r.URL.RawQuery]
 	if p == nil {
-		p = &phase{arrived: map[string]bool{}, done: make(chan struct{})}
+		p = &phase{firstRoll: h.roll, arrived: map[string]bool{}, done: make(chan struct{})}
 		h.phases[r.URL.RawQuery] = p
 	}
 	if !p.arrived[party] {
 		p.release.Message = append(p.release.Message, message...)
-		if p.arrived[party] = true; len(p.arrived) == len(h.parties) {
-			p.release.At = time.Now()
-			close(p.done)
-		}
+		p.arrived[party] = true
+		h.releasePhases()
 	}
 	h.mu.Unlock()
 	select {
@@ -143,9 +150,23 @@ func (h *Host) arrive(party string, w http.ResponseWriter, r *http.Request) erro
 	}
 }
 
+// awaits reports whether a phase still waits for a party. None waits for one that has handed in its record.
+func (h *Host) awaits(p *phase) func(party string) bool {
+	return func(party string) bool { return !p.arrived[party] && !h.handedIn[party] }
+}
+
+func (h *Host) releasePhases() {
+	for _, p := range h.phases {
+		if p.release.At.IsZero() && !slices.ContainsFunc(h.parties, h.awaits(p)) {
+			p.release.At = time.Now()
+			close(p.done)
+		}
+	}
+}
+
 func (h *Host) tell(_ string, _ http.ResponseWriter, r *http.Request) error {
 	news, err := io.ReadAll(r.Body)
-	if err == nil {
+	if err == nil && h.failed.Err() == nil { // What follows a failure would bury its cause.
 		h.hear(news)
 	}
 	return err
@@ -157,7 +178,14 @@ func (h *Host) record(party string, _ http.ResponseWriter, r *http.Request) erro
 		return err
 	}
 	_, err = io.Copy(file, r.Body)
-	return errors.Join(err, file.Close())
+	if err := errors.Join(err, file.Close()); err != nil {
+		return err
+	}
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.handedIn[party] = true
+	h.releasePhases()
+	return nil
 }
 
 // Party is one process's end.
@@ -185,6 +213,7 @@ func Join(ctx context.Context, address, name string, credentials *identity.Crede
 		_, err := p.post(context.WithoutCancel(ctx), "attend", "", nil)
 		p.cancel(err)
 	}()
+	go p.answerRolls(ctx)
 	return p, ctx, nil
 }
 
