@@ -41,6 +41,8 @@ func TestADeviceThatShowsAMarkerMustShowWhatCameBeforeIt(t *testing.T) {
 		"its own save":           {Probe{Size: 9, Learned: 4}, 9_000, 0},
 		"its own save, long ago": {Probe{Size: 1, Learned: 5}, 400, 1},
 		"its own, long unread":   {Probe{Size: 1, Learned: 4}, 400, 1},
+		"its own, found unread":  {Probe{Size: 9, Learned: 4}, 400, 0},
+		"none, for its own save": {Probe{Absent: true, Learned: 4}, 400, 1},
 		"its own, just logged":   {Probe{Size: 9, Learned: 5}, 9_000, 1},
 	} {
 		h := &History{}
@@ -52,7 +54,8 @@ func TestADeviceThatShowsAMarkerMustShowWhatCameBeforeIt(t *testing.T) {
 			f.Log[i].Size = int64(i + 1)
 		}
 		if commit(f, 300, 1, 0, 3, 0); c.savesAt != 0 {
-			commit(f, c.savesAt, 2, content, 2, 0)
+			commit(f, c.savesAt, 2, 1, 4, 2)
+			f.Log[4].Size, f.Saves[4].Name = 9, "c"
 		}
 		c.found.At, c.found.Device, c.found.Cause, c.found.Effect = at(10_000), 2, 2, 4
 		f.Probes = []Probe{c.found}

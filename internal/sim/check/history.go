@@ -107,6 +107,10 @@ const (
 	Streaming             // An application would now get it, but some of its bytes have yet to come.
 )
 
+// PlayAfter is when an application tries a large file that is not yet whole, and then each second. A read
+// hurries its bytes, so an earlier one would change the transfers that a run measures.
+const PlayAfter = Deadline / 2
+
 // Sighting is a device's step with one position in the log.
 type Sighting struct {
 	At     Time

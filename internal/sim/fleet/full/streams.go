@@ -9,14 +9,15 @@ import (
 	"vouch/internal/wire"
 )
 
-// playAfter is when an application tries a large file that is not yet whole. A read
-// hurries its block, so an earlier one would change the transfers that a run measures.
-const playAfter = check.Deadline / 2
-
 // streams knows the furthest revision that was seen of each file that has been large.
 type streams struct {
 	mu   sync.Mutex
-	seen map[stream]uint64
+	seen map[stream]furthest
+}
+
+type furthest struct {
+	seq       uint64
+	streaming bool // Not all of it has come.
 }
 
 type stream struct{ folder, file uint64 }
@@ -27,16 +28,35 @@ func (s *streams) passed(file stream, seq uint64) bool {
 	defer s.mu.Unlock()
 	seen := s.seen[file]
 	s.seen[file] = seen
-	return seen >= seq
+	return seen.seq >= seq
 }
 
-// advance runs record if the revision is the furthest so far, so that sightings keep the order in which they were made.
+// advance runs record if a revision that streams is the furthest so far, so that sightings keep the order in which they were made.
 func (s *streams) advance(file stream, seq uint64, record func()) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if seen, followed := s.seen[file]; followed && seen < seq {
-		s.seen[file] = seq
+	if seen, followed := s.seen[file]; followed && seen.seq < seq {
+		s.seen[file] = furthest{seq, true}
 		record()
+	}
+}
+
+// overtaken notes that a revision is whole, and reports whether a later one already streams in its place.
+func (s *streams) overtaken(file stream, seq uint64) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	seen, followed := s.seen[file]
+	if followed && seen.seq <= seq {
+		s.seen[file] = furthest{seq, false}
+	}
+	return seen.streaming && seen.seq > seq
+}
+
+// checkOvertaken records that an overtaken revision shows only if its name does lead to it again, which breaks the promise of order.
+// The core also tells of one that it has finished just for the programs that had opened it.
+func (p *process) checkOvertaken(folder uint64, r *wire.Revision) {
+	if p.plays(p.Folders[folder], r) {
+		p.saw(folder, check.Shown, r.Seq, check.Print(r))
 	}
 }
 

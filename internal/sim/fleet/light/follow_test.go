@@ -98,7 +98,7 @@ func TestWhatShowsBeneathQueuedChangesIsAsOnARealDevice(t *testing.T) {
 					case change == "CREATE":
 						d.Save(workload.Save{Kind: workload.Create, Name: "theirs", Content: workload.Content{Size: 200}}, d.Recorder.Now())
 					case change == "fetch":
-						d.download(d.members[0].locals[last.File], fetch.NewInline([]*wire.Block{blockcodec.Encode(wire.Sum(last.Id), last.Id)}))
+						d.download(t.Context(), d.members[0].locals[last.File], fetch.NewInline([]*wire.Block{blockcodec.Encode(wire.Sum(last.Id), last.Id)}))
 					default:
 						update := colleagues(change, last)
 						require.NoError(t, d.Learn(update))
@@ -126,5 +126,19 @@ func TestATouchInASnapshotDoesNotShowWhileASaveHidesItsContent(t *testing.T) {
 			return &wire.SnapshotReply{Revisions: touched, Cursor: touched[0].Cursor()}, nil
 		}))
 		require.Equal(t, []uint32{1}, shownBy(d))
+	})
+}
+
+// The checker excuses a save that missed its file only if it knows that the name was taken away.
+func TestARenameRecordsTheNameThatItTakesAway(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		d := unanswered(t)
+		require.NoError(t, d.Learn(colleagues("save", &wire.Revision{File: 7, Place: placeOf("doc")})))
+		d.Save(workload.Save{Kind: workload.Rename, Name: "doc", NewName: "mine"}, d.Recorder.Now())
+		synctest.Wait()
+		require.Len(t, d.unsaved, 1)
+		for save := range d.unsaved {
+			require.Equal(t, [2]string{"doc", "mine"}, [2]string{save.From, save.Name})
+		}
 	})
 }

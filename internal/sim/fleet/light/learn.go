@@ -65,7 +65,7 @@ func (d *Device) Learn(update *wire.Update) error {
 		}
 		wanted = d.finishAnswered(m, wanted)
 	})
-	fetch.WithInline(wanted, inline, d.download)
+	fetch.WithInline(wanted, inline, func(l *local, inline fetch.Inline) { d.download(d.ctx, l, inline) })
 	d.locked(func() { d.recordLearned(m) })
 	return nil
 }
@@ -76,6 +76,9 @@ func (d *Device) fallBehind(m *membership, r *wire.Revision) *local {
 	l.noteRival(r, d.name)
 	if l.latest = r; l.since == 0 && (r.Device != d.name || len(l.ops) == 0) {
 		l.since = min(r.Seq, m.cursor()+1) // A snapshot may have skipped others.
+	}
+	if r.Device != d.name && !r.Deleted && r.Content.GetSize() > check.SmallFile {
+		d.awaitStream(l, r, check.PlayAfter)
 	}
 	return l
 }

@@ -116,7 +116,7 @@ func (w work) op() *op {
 	case w.creates():
 		request.Verb, request.Parent, request.File = wire.Op_CREATE, nil, max(binary.LittleEndian.Uint64(request.Id), wire.RootDirectory+1)
 	case w.Kind == workload.Rename:
-		request.Verb, o.From = wire.Op_MOVE, placeOf(w.Name)
+		request.Verb, o.From, w.record.From = wire.Op_MOVE, placeOf(w.Name), w.Name
 	case w.Kind == workload.Delete:
 		request.Verb, o.From = wire.Op_DELETE, placeOf(w.Name)
 	case w.Kind == workload.Touch:
