@@ -30,6 +30,7 @@ type workloadFlags struct {
 	scale      float64
 	full       int
 	fullYield  bool
+	profile    bool
 	quietCores uint8
 	roundTrip  time.Duration
 }
@@ -38,6 +39,7 @@ func (f *workloadFlags) add(cmd *cobra.Command) {
 	cmd.Flags().Float64Var(&f.scale, "scale", 1, "multiply devices, folders, save rate and device-event counts")
 	cmd.Flags().IntVar(&f.full, "full", -1, "how many devices are full, whatever the workload says")
 	cmd.Flags().Uint8Var(&f.quietCores, "quiet-cores", 0, "give quiet full devices this many cores, and have them wake less; it needs root")
+	cmd.Flags().BoolVar(&f.profile, "profile", false, "keep processor and goroutine profiles of servers and load processes, every 15 s")
 	cmd.Flags().BoolVar(&f.fullYield, "full-yield", false, "give full devices only idle processor time, so that restarting them slows no server")
 	cmd.Flags().DurationVar(&f.roundTrip, "round-trip", 0, "delay to add in software between each device and its gateway; TCP does not see it")
 }
@@ -86,6 +88,7 @@ func runCommand() *cobra.Command {
 			return err
 		}
 		layout.RoundTrip.Duration, layout.FullYield, layout.QuietCores = flags.roundTrip, flags.fullYield, int(flags.quietCores)
+		layout.Profile = flags.profile
 		kit := filepath.Join(*dir, "kit")
 		if err := fleet.Claim(*dir); err != nil {
 			return err
@@ -149,7 +152,7 @@ func prepareCommand() *cobra.Command {
 		layout := fleet.OnHosts(w, hosts, *port)
 		layout.OwnServers, layout.Cluster.Shards, layout.RoundTrip.Duration = *own, *shards, flags.roundTrip
 		layout.NearGateways, layout.FullYield, layout.QuietCores = *near, flags.fullYield, int(flags.quietCores)
-		layout.NeighbourPort, layout.Patience.Duration = int(*neighbourPort), *patience
+		layout.NeighbourPort, layout.Patience.Duration, layout.Profile = int(*neighbourPort), *patience, flags.profile
 		if err := layout.Prepare(*dir); err != nil {
 			return err
 		}

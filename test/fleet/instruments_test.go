@@ -45,6 +45,8 @@ func TestContentThatComesLongAfterItsNewsBreaksPromiseFour(t *testing.T) {
 				require.Equal(t, bytes <= check.SmallFile, r.Late.Small > 0)
 				require.Equal(t, bytes > check.SmallFile, r.Late.Large > 0)
 				require.Positive(t, r.Over10s)
+				require.True(t, slices.ContainsFunc(r.Pulses, func(p report.Pulse) bool { return p.Second > 10 && p.Busy > 0 }), "pulses go on through the drain")
+				require.Greater(t, len(r.Rises[`vouch_gateway_step_seconds_count{step="find"}`]), 2, "and so do counters")
 				require.Zero(t, r.Undelivered)
 				require.Positive(t, r.Timeline[1].Unread+r.Timeline[1].Uncommitted)
 			})
@@ -57,7 +59,7 @@ func TestTheReportHasItsFixedKeysAndCountsBytes(t *testing.T) {
 	binary := build(t)
 	for _, full := range []int{0, 3} {
 		dir := t.TempDir()
-		r, code := run(t, binary, "run", write(t, t.TempDir(), "w.toml", creating(full, bytes, "")), "--dir", dir, "--block", "3", "--gateway", "1")
+		r, code := run(t, binary, "run", write(t, t.TempDir(), "w.toml", creating(full, bytes, "")), "--dir", dir, "--block", "3", "--gateway", "1", "--profile")
 		require.Zero(t, code, r.Violations)
 		content := int64(r.Saves * bytes)
 		require.Positive(t, content)
@@ -67,6 +69,11 @@ func TestTheReportHasItsFixedKeysAndCountsBytes(t *testing.T) {
 		require.InEpsilon(t, float64(r.Cost.GatewaysSent)/float64(r.Cost.DevicesReceived), r.Cost.SentOverReceived, 1e-9)
 		require.Positive(t, r.Cost.ServerCores)
 		require.Equal(t, r.Saves, r.SmallToLast.Count)
+		require.Contains(t, r.Phases, report.Phase{Name: "save to last", Latency: r.SmallToLast, P90: r.Phases[5].P90})
+		spent := r.Machines[0].Median
+		require.InDelta(t, 1, spent.Computing+spent.Kernel+spent.Stolen+spent.Disk+spent.Idle, 1e-6)
+		require.FileExists(t, filepath.Join(dir, "profiles", "load1-000.cpu"))
+		require.FileExists(t, filepath.Join(dir, "profiles", "gateway1-000.goroutines"))
 		for _, counter := range report.CostCounters {
 			require.Contains(t, r.Counters, counter)
 		}

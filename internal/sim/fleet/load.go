@@ -98,6 +98,11 @@ func (l *load) run(ctx context.Context) error {
 	}
 	l.sleepUntil(ctx, 0)
 	l.takeTraffic(new(report.Record))
+	stopObserving := meanwhile(ctx,
+		func(ctx context.Context) { l.beat(ctx, l.nameOf(l.Loads[l.index]), l.gauge.Pulse) },
+		func(ctx context.Context) { l.profile(ctx, filepath.Dir(l.dir), loadName(l.index), profileSelf) },
+	)
+	defer stopObserving()
 	l.play(ctx)
 	for _, step := range []struct {
 		wait  func(simulated, context.Context) error
@@ -112,6 +117,7 @@ func (l *load) run(ctx context.Context) error {
 			return context.Cause(ctx)
 		}
 	}
+	stopObserving()
 	reading, cancel := context.WithTimeout(ctx, cmp.Or(l.Patience.Duration, setupTimeout))
 	defer cancel()
 	l.tryEveryDevice(reading, "files-read", simulated.Inspect)
@@ -309,6 +315,7 @@ func (l *load) newDevice(ctx context.Context, cfg light.Config, roundTrip time.D
 	if !l.Plan.IsFull(cfg.Number) {
 		dial := distance.Network(roundTrip, traffic)
 		cfg.Dialer.Network = func(ctx context.Context, address string) (conn net.Conn, _ error) {
+			l.gauge.Add(gauge.Reading{Connects: 1})
 			err := entrance.Within(func() (err error) { conn, err = dial(ctx, address); return err })
 			return conn, err
 		}

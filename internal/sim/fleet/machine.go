@@ -6,15 +6,12 @@ import (
 	"fmt"
 	"io"
 	"net"
-	"net/http"
 	"os"
 	"path/filepath"
-	"regexp"
 	"runtime"
 	"slices"
 	"strconv"
 	"strings"
-	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -151,6 +148,8 @@ func (m *machine) run(ctx context.Context) error {
 	if err := m.awaitStart(ctx); err != nil {
 		return err
 	}
+	stopObserving := m.observe(ctx)
+	defer stopObserving()
 	if err := m.play(ctx); err != nil {
 		return err
 	}
@@ -158,6 +157,7 @@ func (m *machine) run(ctx context.Context) error {
 		return err
 	}
 	m.note(func(r *report.Record) { r.Traffic = m.meter.takeTraffic() })
+	stopObserving()
 	if err := m.reach(ctx, phaseAudited); err != nil || len(m.servers) == 0 && !m.Leads(m.host) {
 		return err
 	}
@@ -214,10 +214,18 @@ func (m *machine) awaitServers(ctx context.Context, patience time.Duration) erro
 	})
 }
 
+// observe follows the machine and its servers through the drain, where an overload shows what it left behind.
+func (m *machine) observe(ctx context.Context) (stop func()) {
+	jobs := []func(context.Context){func(ctx context.Context) { m.beat(ctx, m.nameOf(m.host), m.pulse()) }}
+	for _, s := range m.servers {
+		jobs = append(jobs, s.count, func(ctx context.Context) { m.profile(ctx, m.dir, s.Name, s.profile) })
+	}
+	return meanwhile(ctx, jobs...)
+}
+
 func (m *machine) play(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { m.measure(ctx); return nil })
-	group.Go(func() error { m.beat(ctx, m.nameOf(m.host), m.pulse()); return nil })
 	group.Go(func() error { m.countWork(ctx); return nil })
 	group.Go(func() error { m.collect(ctx); return nil })
 	group.Go(func() error { return m.removeMembers(ctx) })
@@ -227,20 +235,13 @@ func (m *machine) play(ctx context.Context) error {
 	return group.Wait()
 }
 
-// countWork records how busy the machine was, and how far its servers' counters rose.
+// countWork records how busy the machine was.
 func (m *machine) countWork(ctx context.Context) {
 	m.sleepUntil(ctx, 0)
 	odometer := readOdometer()
-	before := m.scrape(ctx)
+	before := odometer
 	m.sleepUntil(ctx, m.Plan.Duration.Duration)
 	work := odometer.advance()
-	counters := map[string]float64{}
-	for key, value := range m.scrape(ctx) {
-		if value >= before[key] { // Otherwise the server restarted, and counts from zero.
-			value -= before[key]
-		}
-		counters[key.counter] += value
-	}
 	roles := []string{}
 	for _, s := range m.servers {
 		roles = append(roles, string(s.Role))
@@ -255,9 +256,8 @@ func (m *machine) countWork(ctx context.Context) {
 		roles = append(roles, "full load")
 	}
 	m.note(func(r *report.Record) {
-		r.Counters = counters
 		r.Machine = &report.Machine{Host: m.nameOf(m.host), Roles: strings.Join(slices.Compact(roles), "+"), Cores: runtime.NumCPU(), Busy: work.Busy}
-		r.Machine.Bytes, r.Machine.Packets = work.BytesIn+work.BytesOut, work.Packets
+		r.Machine.Bytes, r.Machine.Packets, r.Machine.Time = work.BytesIn+work.BytesOut, work.Packets, odometer.since(before)
 		if m.OnBed && m.Leads(m.host) {
 			r.Machine.Roles = "the whole bed"
 		} else if m.OnBed {
@@ -265,32 +265,3 @@ func (m *machine) countWork(ctx context.Context) {
 		}
 	})
 }
-
-type counterKey struct{ server, counter string }
-
-// scrape reads Vouch's own counters from each server that answers. It waits for a slow one, whose counters matter most.
-func (m *machine) scrape(ctx context.Context) map[counterKey]float64 {
-	counters, client := map[counterKey]float64{}, http.Client{Timeout: 10 * time.Second}
-	var mu sync.Mutex
-	var scraping sync.WaitGroup
-	for _, s := range m.servers {
-		scraping.Go(func() {
-			request, _ := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+s.HTTP+"/metrics", nil)
-			response, err := client.Do(request)
-			if err != nil {
-				return
-			}
-			defer response.Body.Close()
-			text, _ := io.ReadAll(response.Body) // Part is better than none.
-			mu.Lock()
-			defer mu.Unlock()
-			for _, match := range counterLine.FindAllStringSubmatch(string(text), -1) {
-				counters[counterKey{s.Name, match[1]}], _ = strconv.ParseFloat(match[2], 64)
-			}
-		})
-	}
-	scraping.Wait()
-	return counters
-}
-
-var counterLine = regexp.MustCompile(`(?m)^(vouch_\w+_(?:total|sum|count|bucket)(?:\{.*\})?) (\S+)$`)

@@ -142,6 +142,16 @@ func (p *part) sleepUntil(ctx context.Context, at time.Duration) bool {
 	return ctx.Err() == nil
 }
 
+// meanwhile runs jobs until stop, which waits for them and may be called again.
+func meanwhile(ctx context.Context, jobs ...func(context.Context)) (stop func()) {
+	ctx, cancel := context.WithCancel(ctx)
+	var running sync.WaitGroup
+	for _, job := range jobs {
+		running.Go(func() { job(ctx) })
+	}
+	return func() { cancel(); running.Wait() }
+}
+
 // measure meters this part's processes for the length of the run.
 func (p *part) measure(ctx context.Context) {
 	p.sleepUntil(ctx, 0)

@@ -14,16 +14,19 @@ import (
 	"vouch/internal/sim/report"
 )
 
-// beat records a pulse for each interval of the run, and tells the leading machine.
+// beat records a pulse for each interval until ctx ends, and tells the leading machine.
 // take returns what happened since it was last called.
 func (p *part) beat(ctx context.Context, host string, take func() report.Pulse) {
 	p.sleepUntil(ctx, 0)
 	take()
-	for at := report.PulseInterval; at <= p.Plan.Duration.Duration && p.sleepUntil(ctx, at); at += report.PulseInterval {
+	for at, whole := report.PulseInterval, true; whole; at += report.PulseInterval {
+		whole = p.sleepUntil(ctx, at)
 		pulse := take()
 		pulse.Host, pulse.Second = host, int(at/time.Second)
 		p.note(func(r *report.Record) { r.Pulses = append(r.Pulses, pulse) })
-		p.tell(news{Pulse: pulse})
+		if whole {
+			p.tell(news{Pulse: pulse})
+		}
 	}
 }
 
@@ -76,8 +79,8 @@ func (b *bulletin) hear(text []byte) {
 
 // odometer is what a machine has done since it started. Zeros read as "unknown".
 type odometer struct {
-	busy, stolen, total float64 // Seconds, over all cores.
-	in, out, packets    uint64  // Through the busiest network card, since a tunnel's bytes pass through two.
+	report.Time             // In seconds, over all cores.
+	in, out, packets uint64 // Through the busiest network card, since a tunnel's bytes pass through two.
 }
 
 func readOdometer() (o odometer) {
@@ -87,8 +90,7 @@ func readOdometer() (o odometer) {
 	}
 	stat, _ := proc.Stat()
 	t := stat.CPUTotal
-	o.busy, o.stolen = t.User+t.Nice+t.System+t.IRQ+t.SoftIRQ+t.Steal, t.Steal
-	o.total = o.busy + t.Idle + t.Iowait
+	o.Time = report.Time{Computing: t.User + t.Nice, Kernel: t.System + t.IRQ + t.SoftIRQ, Stolen: t.Steal, Disk: t.Iowait, Idle: t.Idle}
 	cards, _ := proc.NetDev()
 	delete(cards, "lo")
 	for _, card := range cards {
@@ -98,13 +100,23 @@ func readOdometer() (o odometer) {
 	return o
 }
 
+// since returns the shares of the time that has passed since an earlier reading.
+func (o *odometer) since(before odometer) report.Time {
+	total := func(t report.Time) float64 { return t.Computing + t.Kernel + t.Stolen + t.Disk + t.Idle }
+	share := func(now, then float64) float64 { return (now - then) / max(total(o.Time)-total(before.Time), 1e-9) }
+	return report.Time{
+		Computing: share(o.Computing, before.Computing), Kernel: share(o.Kernel, before.Kernel), Stolen: share(o.Stolen, before.Stolen),
+		Disk: share(o.Disk, before.Disk), Idle: share(o.Idle, before.Idle),
+	}
+}
+
 // advance returns what the machine has done since the last reading.
 func (o *odometer) advance() report.Pulse {
 	before := *o
 	*o = readOdometer()
-	seconds := max(o.total-before.total, 1e-9)
+	spent := o.since(before)
 	return report.Pulse{
-		Busy: (o.busy - before.busy) / seconds, Stolen: (o.stolen - before.stolen) / seconds,
+		Busy: spent.Computing + spent.Kernel + spent.Stolen, Stolen: spent.Stolen,
 		BytesIn: o.in - before.in, BytesOut: o.out - before.out, Packets: o.packets - before.packets,
 	}
 }

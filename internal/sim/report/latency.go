@@ -26,6 +26,8 @@ func milliseconds(d time.Duration) Milliseconds {
 	return Milliseconds(d.Microseconds()) / 1000
 }
 
+func (m Milliseconds) duration() time.Duration { return time.Duration(math.Round(float64(m) * 1e6)) }
+
 func (m Milliseconds) String() string {
 	if m == Infinite {
 		return "never"
@@ -43,14 +45,15 @@ type Latency struct {
 
 // Summarize sorts durations, and sums them up.
 func Summarize(durations []time.Duration) Latency {
-	if len(durations) == 0 {
-		return Latency{}
-	}
 	slices.Sort(durations)
-	rank := func(share float64) Milliseconds {
-		return milliseconds(durations[int(math.Ceil(share*float64(len(durations))))-1])
+	return Latency{Count: len(durations), P50: rank(durations, 0.5), P99: rank(durations, 0.99), Max: rank(durations, 1)}
+}
+
+func rank(sorted []time.Duration, share float64) Milliseconds {
+	if len(sorted) == 0 {
+		return 0
 	}
-	return Latency{Count: len(durations), P50: rank(0.5), P99: rank(0.99), Max: rank(1)}
+	return milliseconds(sorted[int(math.Ceil(share*float64(len(sorted))))-1])
 }
 
 // toLast sums up save-to-last over the saves that match.

@@ -101,7 +101,7 @@ func (r *Report) plot() plot {
 func (r *Report) busyOverTime() (busiest, median series) {
 	shares := map[float64][]float64{}
 	for _, pulse := range r.Pulses {
-		if at := float64(pulse.Second) - PulseInterval.Seconds()/2; pulse.Busy > 0 {
+		if at := float64(pulse.Second) - PulseInterval.Seconds()/2; pulse.Busy > 0 && at < r.Seconds {
 			shares[at] = append(shares[at], pulse.Busy)
 		}
 	}

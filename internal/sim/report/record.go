@@ -28,6 +28,7 @@ type Record struct {
 	Sites   []Site
 	// Counters says how far the servers' own counters rose during the run.
 	Counters         map[string]float64
+	Rises            Rises
 	Faults           int
 	Collections      int
 	RaisedThresholds int
@@ -59,6 +60,7 @@ type Machine struct {
 	Host, Roles string
 	Cores       int // Zero for a host of a bed, whose real machine the lead reports.
 	Busy        float64
+	Time        Time
 	// Bytes and Packets went through its network card, both ways.
 	Bytes, Packets uint64
 }

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"strings"
 	"text/tabwriter"
 
 	"github.com/dustin/go-humanize"
@@ -72,9 +73,23 @@ func (r *Report) WriteText(out io.Writer) error {
 		line("%s\t%s\t%s", humanize.IBytes(uint64(file.Bytes)), file.Last, file.LastSound)
 	}
 
+	line("\nWhere small saves' time goes, ms\thalf\t90%%\t99%%\tlast")
+	for _, p := range r.Phases {
+		line("%s\t%s\t%s\t%s\t%s", p.Name, p.P50, p.P90, p.P99, p.Max)
+	}
+	line("\nMedian machine, %% of its time\tcomputing\tin the kernel\tstolen (most)\twaiting for a disk\tidle")
+	for _, m := range r.Machines {
+		t := m.Median
+		line("%s\t%.0f\t%.0f\t%.0f (%.0f)\t%.0f\t%.0f", m.Roles, 100*t.Computing, 100*t.Kernel, 100*t.Stolen, 100*m.MostStolen, 100*t.Disk, 100*t.Idle)
+	}
 	line("\nSmall saves, mean ms\tsaves\tstarting\twriting\tcommitting\tpushing\tfetching")
 	for _, s := range r.Stages {
 		line("%s\t%d\t%s\t%s\t%s\t%s\t%s", s.Name, s.Count, s.Starting, s.Writing, s.Committing, s.Pushing, s.Fetching)
+	}
+
+	line("")
+	for _, row := range r.course() {
+		line("%s", strings.Join(row, "\t"))
 	}
 
 	line("\nRole\tprocesses\tcores\tbusiest\tµs/commit\tmemory at the end\tpeak memory")
@@ -109,9 +124,9 @@ func (r *Report) WriteText(out io.Writer) error {
 	}
 	if len(r.Strains) > 1 {
 		const mostShown = 8
-		line("\nBusiest machines\troles\tbusy\tat worst\tleast free memory\tdisk")
+		line("\nBusiest machines\troles\tbusy\tstolen\tat worst\tleast free memory\tdisk")
 		for _, s := range r.Strains[:min(len(r.Strains), mostShown)] {
-			line("%s\t%s\t%.0f%%\t%.0f%%\t%s\t%s", s.Host, s.Roles, 100*s.Busy, 100*s.MostBusy, humanize.IBytes(s.LeastMemory), humanize.IBytes(s.LeastDisk))
+			line("%s\t%s\t%.0f%%\t%.0f%%\t%.0f%%\t%s\t%s", s.Host, s.Roles, 100*s.Busy, 100*s.Time.Stolen, 100*s.MostBusy, humanize.IBytes(s.LeastMemory), humanize.IBytes(s.LeastDisk))
 		}
 	}
 

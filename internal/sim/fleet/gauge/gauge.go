@@ -12,8 +12,9 @@ import (
 
 // Reading is what some devices met in some time.
 type Reading struct {
-	Ages              []time.Duration // Of small files, on arrival.
-	Fetched, Connects int
+	Ages     []time.Duration // Of small files, on arrival.
+	Fetched  int
+	Connects int // Attempts to reach a gateway, whatever came of them.
 }
 
 // Gauge is safe for concurrent use. The zero value is ready.
