@@ -40,17 +40,27 @@ func (*trickle) SendCommit(context.Context, *wire.CommitRequest) (*wire.CommitRe
 func (s *trickle) FinishCommit(*wire.CommitRequest, *wire.CommitReply) { s.commits.Add(1) }
 
 func TestOnlyABurstOfSavesSharesItsCommits(t *testing.T) {
-	for gap, commits := range map[time.Duration]int{500 * time.Microsecond: 58, 6 * time.Millisecond: 1000} {
+	for gap, commits := range map[time.Duration]int{500 * time.Microsecond: 23, 6 * time.Millisecond: 1000} {
 		synctest.Test(t, func(t *testing.T) {
 			source, run := &trickle{saves: make(chan *wire.Op, 1000)}, &session{ctx: t.Context()}
 			run.workers.Go(func() { NewSender(source, slog.New(slog.DiscardHandler)).sendCommits(run, source) })
 			for range cap(source.saves) {
 				time.Sleep(gap)
-				source.saves <- new(wire.Op)
+				source.saves <- &wire.Op{SavedNs: time.Now().UnixNano()}
 			}
 			close(source.saves)
 			run.workers.Wait()
 			require.InDelta(t, commits, source.commits.Load(), 3)
 		})
+	}
+}
+
+func TestABacklogNeverWaitsLonger(t *testing.T) {
+	for _, apart := range []time.Duration{0, time.Millisecond, time.Second} {
+		var p pace
+		for i := range 100 {
+			request := &wire.CommitRequest{Ops: []*wire.Op{{SavedNs: int64(i) * int64(apart)}}}
+			require.LessOrEqual(t, p.restAfter(request, 0), leastGap)
+		}
 	}
 }
