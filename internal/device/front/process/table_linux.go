@@ -120,6 +120,7 @@ func (t *Table) Closer(thread uint32) vfs.Closer {
 		w.identify(stat)
 		w.noteRedirection(stat)
 		w.keepVigil()
+		w.routine.note(stat.running(), stat.stack, time.Now())
 		return vfs.Closer{Process: p, Status: w.named(stat.running())}
 	}
 	status := w.status()

@@ -31,6 +31,7 @@ type watch struct {
 	missed    time.Time // When it was first found to be gone with no status.
 
 	identity
+	routine routine
 
 	feeders      []*watch
 	neighbours   []*watch // Started just before it, if its pipes are hidden.
@@ -135,8 +136,10 @@ func (w *watch) look() finished.Status {
 		return w.lookAtHidden()
 	}
 	if w.identify(stat); !stat.exiting {
+		w.routine.note(stat.running(), stat.stack, time.Now())
 		return stat.running()
 	}
+	w.routine = routine{}
 	status := w.ending(stat)
 	status.Parent, status.Forked = finished.ID(stat.parent), stat.forked
 	return status

@@ -133,7 +133,7 @@ func (j *Judge) ClearsItsWay(p Process, e tree.File) bool {
 		return false
 	}
 	watch := j.cfg.Processes.Watch(p)
-	command := watch.Status().Command
+	command := finished.CommandOf(watch)
 	if isCopier := habits.ClearsItsWay.Of(command.Name) && !j.Program(p).KnowsFirstHand(j.TargetOf(e)); !isCopier && !j.checksOut(command, e) && !j.mayUnstashOver(j.Program(p), command, e) {
 		watch.Close()
 		return false

@@ -14,6 +14,9 @@ import (
 // Watch brings news of one program to its end, whoever gets its id afterwards.
 type Watch interface {
 	Status() Status
+	// Routine is asked only of a program that is making a call. If that is one of a long run, it returns the status without a look.
+	// No fork, shell or hidden program has one.
+	Routine() (_ Status, is bool)
 	// Feeders returns new watches of the programs that write the pipeline which this one reads.
 	Feeders() map[ID]Watch
 	// IsOccupied tells rest from a wait for a file system like this one, or an interpreter's for its own threads.
@@ -39,6 +42,14 @@ type Watch interface {
 	Close()
 }
 
+// CommandOf returns what a program runs while it is making a call.
+func CommandOf(watch Watch) Command {
+	if status, is := watch.Routine(); is {
+		return status.Command
+	}
+	return watch.Status().Command
+}
+
 // Source returns the first bytes of a file, or of the one whose name adds a suffix to its name. It may wait for any disk.
 type Source = func(suffix string) []byte
 
@@ -47,6 +58,9 @@ type Steady Status
 
 // Status implements Watch.
 func (s Steady) Status() Status { return Status(s) }
+
+// Routine implements Watch.
+func (Steady) Routine() (Status, bool) { return Status{}, false }
 
 // Feeders implements Watch.
 func (Steady) Feeders() map[ID]Watch { return nil }
@@ -130,7 +144,8 @@ type Use struct {
 	saidBefore uint64
 	hadChild   bool
 	makers     ids
-	fedChild   ID // Of the opener, which may be gone by the time that child writes.
+	isRoutine  bool // Its opener makes one file after another.
+	fedChild   ID   // Of the opener, which may be gone by the time that child writes.
 }
 
 // Open watches the opener from the start: one that writes through a mapping may be gone before its pages arrive.
@@ -138,8 +153,11 @@ type Use struct {
 func Open(inode uint64, opener ID, watch func(ID) Watch, now time.Time) *Use {
 	u := &Use{history: history{programs: []*program{{id: opener}}}, watch: watch, watches: map[ID]Watch{}, unseen: Steady{}, opened: now, inode: inode}
 	u.watchWriter(opener)
-	status := u.watches[opener].Status()
-	u.opener().catches, u.opener().descriptors, u.orphaned = status.Catches, u.watches[opener].Descriptors(), u.isOrphan(status)
+	status, isRoutine := u.watches[opener].Routine()
+	if u.isRoutine = isRoutine; !isRoutine {
+		status, u.opener().descriptors = u.watches[opener].Status(), u.watches[opener].Descriptors()
+	}
+	u.opener().catches, u.orphaned = status.Catches, u.isOrphan(status)
 	if status.Command.has(habits.SyncsStumps) {
 		u.NoteEmptied()
 	}
@@ -185,11 +203,30 @@ func (u *Use) Wrote(id ID, data []byte) {
 	if first := u.wrote(id); first {
 		u.watchWriter(id)
 		u.traceHeldInput()
-		u.hearNews()
+		if !u.writesByRoutine(id) {
+			u.hearNews()
+			u.lookInto(u.find(id))
+		}
 		writer := u.find(id)
 		writer.catches |= writer.status.Catches
-		u.lookInto(writer)
 	}
+}
+
+// writesByRoutine spares the looks at a program's first write, unless the file may be its log.
+func (u *Use) writesByRoutine(id ID) bool {
+	status, is := u.watches[id].Routine()
+	if u.isRoutine = u.isRoutine && is && id == u.opener().id && u.Signs == 0; u.isRoutine {
+		u.learn(id, status)
+	}
+	return u.isRoutine
+}
+
+// followsClose reports a release for which the look at the close serves. Its program counts as busy, so the verdict waits for a later one.
+func (u *Use) followsClose(save Save, now time.Time) bool {
+	p := u.opener()
+	follows := u.isRoutine && !u.released && !u.mapped && save.Waited == 0 && p.closed == u.step && p.status.State == Running && now.Sub(p.closedAt) < time.Millisecond
+	p.status.Busy = p.status.Busy || follows
+	return follows
 }
 
 // lookInto runs at a program's first write.
@@ -349,7 +386,7 @@ func (u *Use) IfCutOff(save Save) string {
 
 // Judge weighs a use that changed the file, once its last descriptor and mapping are gone.
 func (u *Use) Judge(save Save, now time.Time) Verdict {
-	if !u.isLeftBehind() {
+	if !u.isLeftBehind() && !u.followsClose(save, now) {
 		u.hearNews()
 	}
 	u.release(now)

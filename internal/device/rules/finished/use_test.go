@@ -30,6 +30,8 @@ type world struct {
 	watching        int
 	descriptors     int64
 	said            uint64
+	routine         bool
+	looks           int
 }
 
 type watch struct {
@@ -37,11 +39,11 @@ type watch struct {
 	status *Status
 }
 
-func (w watch) Status() Status          { return *w.status }
+func (w watch) Status() Status          { w.looks++; return *w.status }
 func (w watch) IsOccupied() bool        { return w.calling }
 func (w watch) MayHaveOpen(uint64) bool { return true }
 func (w watch) HasOpen(uint64) bool     { return false }
-func (w watch) Descriptors() int64      { return w.descriptors }
+func (w watch) Descriptors() int64      { w.looks++; return w.descriptors }
 func (w watch) IsDirected() bool        { return w.directed }
 func (w watch) Close()                  { w.watching-- }
 
@@ -53,7 +55,7 @@ func (w watch) Written() uint64            { return w.said }
 func (w watch) EndingForks() map[ID]Status { return w.forks }
 
 func (w watch) ErrorsGoTo() (uint64, bool) {
-	if w.logging {
+	if w.looks++; w.logging {
 		return inode, true
 	}
 	return 0, !w.hiding
@@ -100,6 +102,8 @@ func (w *world) step(words []string) {
 	case "opens":
 		w.use.End()
 		w.use = Open(inode, idOf("a"), w.watch, w.now)
+	case "routine":
+		w.routine = true
 	case "unfed":
 		w.feeders = nil
 	case "emptied":
