@@ -135,11 +135,14 @@ func Original(name string) string {
 	return ""
 }
 
-var backupEndings = []string{"", "vsctmp", "crswap", "bak", "backup", "old", "orig", "rej", "save", "tmp", "temp", "new"}
+var backupEndings = []string{"vsctmp", "crswap", "bak", "backup", "old", "orig", "rej", "save", "tmp", "temp", "new"}
 
 // mayBeBackup spares most names the regular expression, which each new file meets several times.
 func mayBeBackup(name string) bool {
 	lastWord := name[len(strings.TrimRightFunc(name, unicode.IsLetter)):]
+	if lastWord == "" {
+		return strings.HasSuffix(name, "~") || strings.HasSuffix(name, "@") || strings.HasSuffix(name, "_")
+	}
 	return slices.ContainsFunc(backupEndings, func(ending string) bool { return strings.EqualFold(lastWord, ending) })
 }
 

@@ -22,11 +22,11 @@ const (
 // Note says how one file differs from the servers' through changes made here. Without a Sum, it no longer does.
 type Note struct {
 	Op
-	FolderName string
+	FolderName string `json:",omitempty"`
 	File       uint64
 	Serial     uint64 // Grows with each note, across restarts and rollbacks.
 	Sum        uint64 // Tells this difference from any other.
-	OnlyHeld   bool   // It is of a held draft, and the content that it names is no unsent save.
+	OnlyHeld   bool   `json:",omitempty"` // It is of a held draft, and the content that it names is no unsent save.
 	Unrecorded bool   `json:",omitempty"` // The index could not be written, so its lacking this is no sign of a rollback.
 	Sealed     []byte `json:",omitempty"` // On disk only, in place of its names.
 	Run        *Run   `json:",omitempty"` // If set, it is of no file.

@@ -26,14 +26,14 @@ const (
 type Op struct {
 	Version    int // Absent from the first lists, which are of version 1.
 	Folder     uint64
-	ID         []byte // Zeros for a change that had no op yet.
-	Verb       wire.Op_Verb
-	Kind       wire.Kind
-	Path, From []byte // In the folder.
-	Size       uint64
-	Hashes     []byte // One hash for the whole content.
-	Target     []byte
-	Unsure     bool `json:",omitempty"` // The machine stopped with no word of what became of it.
+	ID         []byte       `json:",omitempty"` // Zeros for a change that had no op yet.
+	Verb       wire.Op_Verb `json:",omitempty"`
+	Kind       wire.Kind    `json:",omitempty"`
+	Path, From []byte       `json:",omitempty"` // In the folder.
+	Size       uint64       `json:",omitempty"`
+	Hashes     []byte       `json:",omitempty"` // One hash for the whole content.
+	Target     []byte       `json:",omitempty"`
+	Unsure     bool         `json:",omitempty"` // The machine stopped with no word of what became of it.
 }
 
 // Append is durable on return.
