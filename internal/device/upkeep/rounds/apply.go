@@ -12,10 +12,14 @@ import (
 func (r *Rounds) apply() error {
 	var batch []*Tracked
 	var versions []*content.Version
-	r.core.Locked(func() { batch, r.unapplied = r.unapplied, nil })
-	for _, t := range batch {
-		versions = append(versions, t.Version)
-	}
+	r.core.Locked(func() {
+		batch, r.unapplied = r.unapplied, nil
+		for _, t := range batch {
+			if !t.Synced {
+				versions = append(versions, t.Version)
+			}
+		}
+	})
 	var syncErr error
 	if err := Together(func() error {
 		if len(versions) > 0 {
