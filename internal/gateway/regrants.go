@@ -11,6 +11,9 @@ import (
 
 // regrant comes before the lease is renewed, as invalidate does.
 func (s *Server) regrant(readers *regrant.Readers, news *wire.Regrants) {
+	if news == nil {
+		return
+	}
 	s.roster.mu.Lock()
 	defer s.roster.mu.Unlock()
 	for _, name := range news.GetDevices() {

@@ -24,10 +24,11 @@ import (
 const maxNoteBytes, largeCommandBytes = 4096, 4096
 
 // controlGroup is the control group's machine. It outlives the host's
-// reopening of it, since it caches nothing but a signal for watchers.
+// reopening of it, since it keeps nothing from before that but a signal for watchers.
 type controlGroup struct {
 	server  *Server
 	reign   reign
+	census  control.Census
 	founded atomic.Bool
 	checked atomic.Pointer[wire.Recovery] // What the state is known to have taken in.
 	// large commands go one at a time, since gateways' leases wait for all that is in the log to be applied.
@@ -41,6 +42,7 @@ func (s *Server) openControl(r kv.Reader) (replica.Machine, error) {
 	m, err := control.Map(r)
 	s.learn(m)
 	s.control.reign.renew()
+	s.control.census.Forget()
 	return &s.control, err
 }
 
@@ -62,6 +64,7 @@ func (g *controlGroup) Applied(results []any) {
 
 func (g *controlGroup) Leading(bool) {
 	g.reign.renew()
+	g.census.Forget()
 	g.wake()
 }
 
@@ -91,6 +94,7 @@ func (s *Server) registerControlCalls(mux *rpc.Mux) {
 	s.registerSiteCalls(mux)
 	s.registerDecisionCalls(mux)
 	wire.MetaAccess.Handle(mux, s.access)
+	wire.MetaAccesses.Handle(mux, s.accesses)
 	wire.MetaReimpose.Handle(mux, s.reimpose)
 	wire.MetaListDevices.Handle(mux, controlRead(s, func(r kv.Reader, request *wire.ListRequest) (*wire.DeviceList, error) {
 		return control.Devices(r, request, s.now())

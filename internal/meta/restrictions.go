@@ -3,7 +3,6 @@ package meta
 import (
 	"context"
 
-	"vouch/internal/identity"
 	"vouch/internal/meta/control"
 	"vouch/internal/meta/formats"
 	"vouch/internal/meta/kv"
@@ -13,24 +12,17 @@ import (
 
 const restrictionsSubject = "restrictions 1"
 
-// access signs the restrictions, which come back through devices.
-func (s *Server) access(ctx context.Context, conn *rpc.Conn, request *wire.AccessRequest) (*wire.AccessReply, error) {
-	request.NowNs = s.now().UnixNano()
-	reply, err := controlRead(s, func(r kv.Reader, request *wire.AccessRequest) (*wire.AccessReply, error) {
-		if err := control.CheckOpen(r); err != nil && conn.Peer().Role == identity.Gateway {
-			return nil, err
-		}
-		return control.Access(r, request)
-	})(ctx, conn, request)
-	if err != nil || len(reply.Restrictions.Restrictions) == 0 {
-		return reply, err
+// signRestrictions vouches for a list that will come back through devices. Nil has the device keep what it has.
+func (s *Server) signRestrictions(list *wire.SignedRestrictions) *wire.SignedRestrictions {
+	if len(list.GetRestrictions()) == 0 {
+		return list
 	}
-	if key, err := s.keys.Current(); err == nil {
-		reply.Restrictions.Signature = key.Attest(restrictionsSubject, reply.Restrictions.Restrictions)
-	} else {
-		reply.Restrictions = nil // The device keeps what it has.
+	key, err := s.keys.Current()
+	if err != nil {
+		return nil
 	}
-	return reply, nil
+	list.Signature = key.Attest(restrictionsSubject, list.Restrictions)
+	return list
 }
 
 func (s *Server) reimpose(ctx context.Context, conn *rpc.Conn, kept *wire.SignedRestrictions) (*wire.Empty, error) {

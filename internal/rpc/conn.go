@@ -25,6 +25,7 @@ type Conn struct {
 	peer        identity.Peer
 	credentials *identity.Credentials
 	mustRenew   bool // The peer may do nothing else.
+	dialled     bool
 	mux         *Mux
 	handshake   time.Duration
 	opened      time.Time

@@ -32,6 +32,8 @@ type Dialer struct {
 	// KeepAlive is the watchdog's tick. Two silent ticks prompt a ping (one,
 	// during a call), and a third ends the connection. Zero means one second.
 	KeepAlive time.Duration
+	// OnReached, if set, is called before a handshake begins.
+	OnReached func()
 	// OnSilence, if set, is called after those three instead, and the connection
 	// gets as long again and more to come back to life. It must not block.
 	OnSilence func(*Conn)
@@ -51,6 +53,8 @@ func (d Dialer) Dial(ctx context.Context, address string, role identity.Role, mu
 	conn, err := d.reach(ctx, address, role, func(raw net.Conn, err error) (*Conn, error) {
 		if err != nil {
 			return nil, fmt.Errorf("reach the %s server at %s: %w", role, address, err)
+		} else if d.OnReached != nil {
+			d.OnReached()
 		}
 		conn, err := handshake(ctx, tls.Client(&socket{Conn: raw}, configure(d.Credentials.ClientTLS(role))), d.Credentials, mux)
 		if err != nil {
@@ -65,6 +69,7 @@ func (d Dialer) Dial(ctx context.Context, address string, role identity.Role, mu
 		conn.Close()
 		return nil, Errorf(Unavailable, "%s answered at the address of %s", conn.Peer(), d.Server)
 	}
+	conn.dialled = true
 	conn.endAtRemoval()
 	conn.watch(cmp.Or(d.KeepAlive, defaultKeepAlive), d.OnSilence, d.OnMidFrame)
 	go conn.read()

@@ -54,3 +54,12 @@ func widen(raw syscall.RawConn) error {
 		}
 	})
 }
+
+// hasUnread reports whether bytes have arrived that this process has yet to read.
+func hasUnread(conn net.Conn) (unread bool) {
+	onSocket(conn, func(fd int) {
+		bytes, _ := unix.IoctlGetInt(fd, unix.SIOCINQ)
+		unread = bytes > 0
+	})
+	return unread
+}

@@ -13,3 +13,5 @@ func pathOf(net.Conn) Path { return Path{} }
 func widen(syscall.RawConn) error { return nil }
 
 func keepWindow(net.Conn) bool { return false }
+
+func hasUnread(net.Conn) bool { return false }

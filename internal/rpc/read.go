@@ -71,7 +71,7 @@ func (c *Conn) receive(h header) error {
 	case h.kind == kindCancel:
 		c.stopServing(h.call)
 	case h.kind == kindPing && c.Backlog() == 0: // Anything queued is as good as a pong.
-		c.enqueue(pongFrame)
+		c.sendPromptly(packet{frame: pongFrame}) // Not behind other connections' content.
 	}
 	return err
 }

@@ -90,6 +90,7 @@ func (Left) EnumDescriptor() ([]byte, []int) {
 type Homes struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Addresses     map[uint64]string      `protobuf:"bytes,1,rep,name=addresses,proto3" json:"addresses,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	Standbys      map[uint64]string      `protobuf:"bytes,45,rep,name=standbys,proto3" json:"standbys,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"` // Where a folder goes while its home fails. It is where the planner would send it.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -127,6 +128,13 @@ func (*Homes) Descriptor() ([]byte, []int) {
 func (x *Homes) GetAddresses() map[uint64]string {
 	if x != nil {
 		return x.Addresses
+	}
+	return nil
+}
+
+func (x *Homes) GetStandbys() map[uint64]string {
+	if x != nil {
+		return x.Standbys
 	}
 	return nil
 }
@@ -181,6 +189,7 @@ type HomeTable struct {
 	Id            uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`                                                                                  // Differs between any two tables.
 	Gateways      []string               `protobuf:"bytes,2,rep,name=gateways,proto3" json:"gateways,omitempty"`                                                                        // The addresses of those that may be homes, in order.
 	Placed        map[uint64]*Placed     `protobuf:"bytes,3,rep,name=placed,proto3" json:"placed,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"` // Busy folders whose homes are not those that hashing gives.
+	Zones         map[string]string      `protobuf:"bytes,45,rep,name=zones,proto3" json:"zones,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`   // Of every gateway that is not being drained, by address, whether or not it serves just now.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -232,6 +241,13 @@ func (x *HomeTable) GetGateways() []string {
 func (x *HomeTable) GetPlaced() map[uint64]*Placed {
 	if x != nil {
 		return x.Placed
+	}
+	return nil
+}
+
+func (x *HomeTable) GetZones() map[string]string {
+	if x != nil {
+		return x.Zones
 	}
 	return nil
 }
@@ -437,21 +453,30 @@ var File_homes_proto protoreflect.FileDescriptor
 
 const file_homes_proto_rawDesc = "" +
 	"\n" +
-	"\vhomes.proto\x12\x05vouch\"\x80\x01\n" +
+	"\vhomes.proto\x12\x05vouch\"\xf5\x01\n" +
 	"\x05Homes\x129\n" +
-	"\taddresses\x18\x01 \x03(\v2\x1b.vouch.Homes.AddressesEntryR\taddresses\x1a<\n" +
+	"\taddresses\x18\x01 \x03(\v2\x1b.vouch.Homes.AddressesEntryR\taddresses\x126\n" +
+	"\bstandbys\x18- \x03(\v2\x1a.vouch.Homes.StandbysEntryR\bstandbys\x1a<\n" +
 	"\x0eAddressesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1a;\n" +
+	"\rStandbysEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"(\n" +
 	"\bGateways\x12\x1c\n" +
-	"\taddresses\x18\x01 \x03(\tR\taddresses\"\xb7\x01\n" +
+	"\taddresses\x18\x01 \x03(\tR\taddresses\"\xa4\x02\n" +
 	"\tHomeTable\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x1a\n" +
 	"\bgateways\x18\x02 \x03(\tR\bgateways\x124\n" +
-	"\x06placed\x18\x03 \x03(\v2\x1c.vouch.HomeTable.PlacedEntryR\x06placed\x1aH\n" +
+	"\x06placed\x18\x03 \x03(\v2\x1c.vouch.HomeTable.PlacedEntryR\x06placed\x121\n" +
+	"\x05zones\x18- \x03(\v2\x1b.vouch.HomeTable.ZonesEntryR\x05zones\x1aH\n" +
 	"\vPlacedEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12#\n" +
-	"\x05value\x18\x02 \x01(\v2\r.vouch.PlacedR\x05value:\x028\x01\"\x1e\n" +
+	"\x05value\x18\x02 \x01(\v2\r.vouch.PlacedR\x05value:\x028\x01\x1a8\n" +
+	"\n" +
+	"ZonesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x1e\n" +
 	"\x06Placed\x12\x14\n" +
 	"\x05homes\x18\x01 \x03(\tR\x05homes\"\xc7\x01\n" +
 	"\n" +
@@ -493,7 +518,7 @@ func file_homes_proto_rawDescGZIP() []byte {
 }
 
 var file_homes_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_homes_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_homes_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_homes_proto_goTypes = []any{
 	(Left)(0),          // 0: vouch.Left
 	(*Homes)(nil),      // 1: vouch.Homes
@@ -503,18 +528,22 @@ var file_homes_proto_goTypes = []any{
 	(*HomeReport)(nil), // 5: vouch.HomeReport
 	(*FolderWork)(nil), // 6: vouch.FolderWork
 	nil,                // 7: vouch.Homes.AddressesEntry
-	nil,                // 8: vouch.HomeTable.PlacedEntry
+	nil,                // 8: vouch.Homes.StandbysEntry
+	nil,                // 9: vouch.HomeTable.PlacedEntry
+	nil,                // 10: vouch.HomeTable.ZonesEntry
 }
 var file_homes_proto_depIdxs = []int32{
-	7, // 0: vouch.Homes.addresses:type_name -> vouch.Homes.AddressesEntry
-	8, // 1: vouch.HomeTable.placed:type_name -> vouch.HomeTable.PlacedEntry
-	6, // 2: vouch.HomeReport.busiest:type_name -> vouch.FolderWork
-	4, // 3: vouch.HomeTable.PlacedEntry.value:type_name -> vouch.Placed
-	4, // [4:4] is the sub-list for method output_type
-	4, // [4:4] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	7,  // 0: vouch.Homes.addresses:type_name -> vouch.Homes.AddressesEntry
+	8,  // 1: vouch.Homes.standbys:type_name -> vouch.Homes.StandbysEntry
+	9,  // 2: vouch.HomeTable.placed:type_name -> vouch.HomeTable.PlacedEntry
+	10, // 3: vouch.HomeTable.zones:type_name -> vouch.HomeTable.ZonesEntry
+	6,  // 4: vouch.HomeReport.busiest:type_name -> vouch.FolderWork
+	4,  // 5: vouch.HomeTable.PlacedEntry.value:type_name -> vouch.Placed
+	6,  // [6:6] is the sub-list for method output_type
+	6,  // [6:6] is the sub-list for method input_type
+	6,  // [6:6] is the sub-list for extension type_name
+	6,  // [6:6] is the sub-list for extension extendee
+	0,  // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_homes_proto_init() }
@@ -528,7 +557,7 @@ func file_homes_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_homes_proto_rawDesc), len(file_homes_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   8,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

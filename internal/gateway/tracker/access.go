@@ -40,6 +40,9 @@ func (t *Tracker) Access(ctx context.Context, device string) (*wire.AccessReply,
 }
 
 func (t *Tracker) forget(devices []string, all bool) {
+	if len(devices) == 0 && !all {
+		return
+	}
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if all {

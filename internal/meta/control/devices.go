@@ -66,7 +66,12 @@ func (m *machine) certify(request *wire.CertificateRequest) error {
 }
 
 // Access returns a device and its grants. A revoked device has none.
-func Access(r kv.Reader, request *wire.AccessRequest) (_ *wire.AccessReply, err error) {
+func Access(r kv.Reader, request *wire.AccessRequest) (*wire.AccessReply, error) {
+	return new(Census).Access(r, request)
+}
+
+// Access is the function of that name, for a crowd.
+func (c *Census) Access(r kv.Reader, request *wire.AccessRequest) (_ *wire.AccessReply, err error) {
 	defer kv.Catch(&err)
 	state := loadState(r)
 	reply := &wire.AccessReply{Device: loadDevice(r, request.Device), Version: state.Version, Frozen: frozen(r, request.Device)}
@@ -79,7 +84,7 @@ func Access(r kv.Reader, request *wire.AccessRequest) (_ *wire.AccessReply, err 
 		grant.Restored, grant.Recoveries = state.Restored, recoveries(state)
 	}
 	reply.AssignedSite = assignedSite(r, request.Device)
-	reply.MemberCounts, reply.Circles = surveyMembers(r, grantees, reply.Grants)
+	reply.MemberCounts, reply.Circles = c.at(state.Version).surveyMembers(r, grantees, reply.Grants)
 	reply.Restrictions = &wire.SignedRestrictions{Restored: state.Restored, Restrictions: restrictionsFor(r, grantees, reply.Circles)}
 	return reply, nil
 }

@@ -65,6 +65,7 @@ func (w world) permission(who, folder thing, now int64) (widest wire.Permission)
 }
 
 type trial struct {
+	census Census
 	*group
 	world
 	random  *rand.Rand
@@ -282,6 +283,8 @@ func (x *trial) backUpOrRestore() {
 func (x *trial) read(device string) []*wire.Grant {
 	reply, err := Access(x.group, &wire.AccessRequest{Device: device, NowNs: x.now.UnixNano()})
 	require.NoError(x.t, err)
+	remembered, err := x.census.Access(x.group, &wire.AccessRequest{Device: device, NowNs: x.now.UnixNano()})
+	require.True(x.t, err == nil && reply.EqualVT(remembered), "the census is out of date")
 	return reply.Grants
 }
 

@@ -14,6 +14,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"vouch/internal/gather"
 	"vouch/internal/identity"
 	"vouch/internal/rpc"
 	"vouch/internal/wire"
@@ -37,6 +38,7 @@ type Client struct {
 	selections atomic.Uint64 // Numbers the follows.
 	confirmed  moment        // The map, by a quorum.
 	maxOutage  atomic.Int64  // A duration, or zero for no limit.
+	accesses   *gather.Line[string, *wire.AccessReply]
 	life       context.Context
 	end        context.CancelFunc
 
@@ -51,6 +53,7 @@ var errClosed = errors.New("the metadata client is closed")
 func New(cfg Config) *Client {
 	c := &Client{cfg: cfg, remotes: map[string]*remote{}, groups: map[uint32]*group{}}
 	c.life, c.end = context.WithCancel(context.Background())
+	c.accesses = c.newAccessLine()
 	wire.MetaEvent.Handle(&c.mux, c.receiveEvent)
 	if cfg.Dir != "" {
 		c.loadMarks()

@@ -18,7 +18,7 @@ const surveyTimeout = 2 * time.Second
 // second. It also keeps Map fresh. An AfterVersion of math.MaxUint64 waits for
 // the map alone.
 func (c *Client) Watch(ctx context.Context, request *wire.WatchRequest) (reply *wire.WatchReply, err error) {
-	err = c.onLeader(ctx, wire.ControlGroup, quick, func(ctx context.Context, leader *rpc.Conn, slow *time.Timer) error {
+	err = c.onLeader(ctx, wire.ControlGroup, vital, func(ctx context.Context, leader *rpc.Conn, slow *time.Timer) error {
 		slow.Reset(wire.WatchWait + patience)
 		if reply, err = wire.MetaWatch.Do(ctx, leader, request); err != nil {
 			request = request.CloneVT()
@@ -31,11 +31,6 @@ func (c *Client) Watch(ctx context.Context, request *wire.WatchRequest) (reply *
 		c.confirmMap()
 	}
 	return reply, err
-}
-
-// Access returns a device and its grants, or NotFound. A revoked one has no grants.
-func (c *Client) Access(ctx context.Context, request *wire.AccessRequest) (*wire.AccessReply, error) {
-	return call(ctx, c, wire.ControlGroup, quick, wire.MetaAccess, request)
 }
 
 // Certificate enrols a device that presented its token, or renews the

@@ -35,13 +35,13 @@ const (
 )
 
 // A lane is a connection of its own, so that listings never delay commits, and
-// neither makes a working path look dead.
+// neither delays a lease or makes a working path look dead.
 type lane int
 
 const (
 	quick lane = iota
 	bulk
-	probe
+	vital // For what keeps a client in the cluster: its lease, and who leads. Nothing here grows with load.
 	lanes
 )
 
@@ -120,7 +120,7 @@ func (r *remote) race(current *path) *path {
 	refused, refuse := context.WithCancel(ctx)
 	go func() {
 		defer refuse()
-		if current.answers(ctx, probe) {
+		if current.answers(ctx) {
 			end()
 		}
 	}()
@@ -129,9 +129,9 @@ func (r *remote) race(current *path) *path {
 		clock.Sleep(refused, wait)
 		return ctx.Err() == nil && !r.answered.within(time.Since(began))
 	}
-	outruns := func(p *path, lane lane) bool {
+	outruns := func(p *path) bool {
 		asked := time.Now()
-		return p.answers(ctx, lane) && staysSilent(outrunBy*time.Since(asked)-time.Since(began))
+		return p.answers(ctx) && staysSilent(outrunBy*time.Since(asked)-time.Since(began))
 	}
 	if !staysSilent(headStart) {
 		return nil
@@ -140,7 +140,7 @@ func (r *remote) race(current *path) *path {
 	winners := make(chan *path, len(vias))
 	for _, via := range vias {
 		go func(p *path) {
-			if peer := r.client.directPathTo(via); peer != nil && !outruns(peer, quick) || !outruns(p, probe) {
+			if peer := r.client.directPathTo(via); peer != nil && !outruns(peer) || !outruns(p) {
 				p = nil
 			}
 			winners <- p
@@ -179,7 +179,7 @@ func (r *remote) detours(current *path) []string {
 		return via == r.address || via == current.via || !r.client.remoteAt(via).answered.within(lately)
 	})
 	rand.Shuffle(len(vias), func(i, j int) { vias[i], vias[j] = vias[j], vias[i] })
-	if vias = vias[:min(len(vias), mostDetours)]; current.links[quick].Connected() != nil {
+	if vias = vias[:min(len(vias), mostDetours)]; current.links[vital].Connected() != nil {
 		return vias // Relays cannot be tried for free, so they wait until the connection has been given up.
 	}
 	return append(vias, r.client.relays()...)
@@ -213,8 +213,8 @@ func (c *Client) roleAt(address string) identity.Role {
 	return identity.Meta
 }
 
-func (p *path) answers(ctx context.Context, lane lane) bool {
-	_, err := wire.MetaLocate.Do(ctx, p.links[lane], &wire.LocateRequest{MapVersion: math.MaxUint64})
+func (p *path) answers(ctx context.Context) bool {
+	_, err := wire.MetaLocate.Do(ctx, p.links[vital], &wire.LocateRequest{MapVersion: math.MaxUint64})
 	return err == nil
 }
 
@@ -242,7 +242,7 @@ func (r *remote) returnFrom(detour *path) {
 			return
 		}
 		ctx, cancel := context.WithTimeout(r.client.life, 2*headStart)
-		if good++; !direct.answers(ctx, probe) {
+		if good++; !direct.answers(ctx) {
 			good = 0
 		}
 		cancel()

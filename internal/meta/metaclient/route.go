@@ -32,6 +32,7 @@ type route struct {
 	replace  context.CancelFunc
 	answered moment
 	vetted   [lanes]atomic.Pointer[rpc.Conn]
+	vetting  [lanes]chan struct{} // Held by the one call that asks for all.
 }
 
 // moment is when something last happened.
@@ -61,6 +62,9 @@ type group struct {
 
 func newRoute(server string) *route {
 	r := &route{server: server}
+	for lane := range r.vetting {
+		r.vetting[lane] = make(chan struct{}, 1)
+	}
 	r.replaced, r.replace = context.WithCancel(context.Background())
 	return r
 }
@@ -191,7 +195,7 @@ func (c *Client) askWhoLeads(g *group, server *remote, request *wire.LocateReque
 			missed(context.DeadlineExceeded)
 		}
 	}()
-	reply, err := wire.MetaLocate.Do(waiting, server.link(quick), request)
+	reply, err := wire.MetaLocate.Do(waiting, server.link(vital), request)
 	if answered(); err != nil {
 		missed(err)
 		return

@@ -88,7 +88,7 @@ func TestAStarvedClientKeepsItsConnectionsAndGetsItsAnswers(t *testing.T) {
 				_, err := client.Epoch(ctx, 1)
 				require.NoError(t, err, delay)
 			}
-			require.EqualValues(t, 4, dials.Load(), "one for each server, and one to check on the leader, at %v", delay)
+			require.EqualValues(t, 4, dials.Load(), "one for each server, and one for the calls, at %v", delay)
 		})
 	}
 }

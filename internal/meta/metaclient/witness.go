@@ -52,6 +52,15 @@ func (g *group) vet(ctx context.Context, r *route, lane lane, leader *rpc.Conn) 
 	if g.seen.Load() == nil || r.vetted[lane].Load() == leader {
 		return nil
 	}
+	select {
+	case r.vetting[lane] <- struct{}{}:
+		defer func() { <-r.vetting[lane] }()
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+	if r.vetted[lane].Load() == leader {
+		return nil
+	}
 	_, err := g.witness(ctx, leader, nil)
 	if err == nil {
 		r.vetted[lane].Store(leader)
@@ -60,7 +69,7 @@ func (g *group) vet(ctx context.Context, r *route, lane lane, leader *rpc.Conn) 
 }
 
 func (c *Client) witness(ctx context.Context, id uint32, asked *wire.HistoryMark) (reply *wire.WitnessReply, err error) {
-	err = c.onLeader(ctx, id, quick, func(ctx context.Context, leader *rpc.Conn, _ *time.Timer) error {
+	err = c.onLeader(ctx, id, vital, func(ctx context.Context, leader *rpc.Conn, _ *time.Timer) error {
 		reply, err = c.group(id).witness(ctx, leader, asked)
 		return err
 	})

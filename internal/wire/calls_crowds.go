@@ -1,0 +1,12 @@
+package wire
+
+import (
+	"vouch/internal/identity"
+	"vouch/internal/rpc"
+)
+
+// Calls about many devices at once.
+var (
+	MetaAccesses  = rpc.NewCall[AccessesRequest, AccessesReply](1120, "meta.accesses", identity.Gateway, identity.Admin, identity.Meta)
+	GatewayRivals = rpc.NewCall[Instances, Rivals](1121, "rivals", identity.Gateway)
+)
