@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -13,7 +14,7 @@ import (
 	"vouch/internal/rpc/rpctest"
 )
 
-func TestASilentGatewayNeverUsesUpAnAttempt(t *testing.T) {
+func TestASilentGatewayNeverKeepsAnotherFromBeingTried(t *testing.T) {
 	dialer := rpctest.NewTrust(t).Dialer(identity.Device, "d")
 	synctest.Test(t, func(t *testing.T) {
 		var dials atomic.Int32
@@ -25,12 +26,23 @@ func TestASilentGatewayNeverUsesUpAnAttempt(t *testing.T) {
 			return nil, ctx.Err()
 		}
 		c := New(Config{Dialer: dialer})
-		c.timeGreeting(0, true)
-		const attempts = 3 * mostStrikes // A long outage.
+		const attempts = 15 // A long outage.
 		for range attempts {
-			_, err := c.connect(t.Context(), []string{"first", "second"})
+			ctx, cancel := context.WithTimeout(t.Context(), 2*firstGap)
+			_, err := c.connect(ctx, []string{"first", "second"}, func(error) {})
+			cancel()
 			require.Error(t, err)
 		}
 		require.EqualValues(t, attempts, dials.Load())
 	})
+}
+
+func TestHandshakesThinOutUntilThereHasBeenALull(t *testing.T) {
+	began := time.Now()
+	p, handshakes := pace{next: began}, 0
+	for ; p.next.Sub(began) < 10*time.Minute; handshakes++ {
+		p = p.after(p.next)
+	}
+	require.InDelta(t, 63, handshakes, 7)
+	require.Equal(t, firstGap, p.after(p.next.Add(2*longestGap)).gap)
 }

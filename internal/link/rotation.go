@@ -32,6 +32,8 @@ func (n *connection) greet(ctx context.Context) error {
 			return err
 		}
 	}
+	ctx, cancel := context.WithTimeout(ctx, greetTimeout)
+	defer cancel()
 	return n.hello(ctx)
 }
 
