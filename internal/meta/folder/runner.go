@@ -13,7 +13,7 @@ type Runner struct{ cache *kv.Cache }
 
 // NewRunner returns a Runner that may start anywhere in the log.
 func NewRunner() *Runner {
-	return &Runner{kv.NewCache(cacheBytes, string([]byte{shardTag, folderTag, nodeTag, logTag, brakeTag}))}
+	return &Runner{kv.NewCache(cacheBytes, string([]byte{shardTag, folderTag, nodeTag, logTag, brakeTag}), string(damageTag))}
 }
 
 // Apply runs the command at index.

@@ -27,7 +27,7 @@ func (r *Runner) Scout(state kv.Reader, index uint64, commits []*wire.ShardCommi
 	}
 	keys := likelyAbsent(commits)
 	bits := len(keys)
-	keys, s.Absent = append(keys, s.names...), make([]byte, (bits+7)/8)
+	keys, s.Absent = append(keys, s.unlikely...), make([]byte, (bits+7)/8)
 	for i, value := range kv.GetAll(state, keys) {
 		if i < bits && value == nil {
 			s.Absent[i/8] |= 1 << (i % 8)
@@ -76,11 +76,11 @@ func likelyAbsent(commits []*wire.ShardCommit) []kv.Key {
 // scout guesses what else Apply will read. A wrong guess costs only speed.
 type scout struct {
 	*wire.Scouting
-	state kv.Reader
-	cache *kv.Cache
-	seen  map[[2]uint64]bool // Folders and files.
-	names []kv.Key           // Likely to be absent.
-	bytes int
+	state    kv.Reader
+	cache    *kv.Cache
+	seen     map[[2]uint64]bool // Folders and files.
+	unlikely []kv.Key           // To be present. Only GetAll spares those a read of the last level.
+	bytes    int
 }
 
 func (s *scout) commit(commit *wire.ShardCommit) {
@@ -106,13 +106,15 @@ func (s *scout) commit(commit *wire.ShardCommit) {
 			directory = s.node(v, directory).Directory
 		}
 		if stem := stemOf(op.Place); op.Verb == wire.Op_MOVE {
-			s.names = append(s.names, v.nameKey(op.Place))
+			s.unlikely = append(s.unlikely, v.nameKey(op.Place))
 		} else if noise && stem != nil {
-			s.names = append(s.names, v.nameKey(stem))
+			s.unlikely = append(s.unlikely, v.nameKey(stem))
 		}
 	}
-	if harmful {
-		s.get(v.brakeKey(commit.Device))
+	if key := v.brakeKey(commit.Device); harmful {
+		if _, cached := s.cache.Peek(key); !cached {
+			s.unlikely = append(s.unlikely, key)
+		}
 	}
 }
 

@@ -22,6 +22,7 @@ type Finding struct {
 type Cache struct {
 	Tx
 	tables string
+	rare   map[byte]*rareTable
 
 	index, first uint64    // Positions in the log: being applied, and the first seen.
 	findings     []Finding // In order.
@@ -42,8 +43,13 @@ type slot struct {
 const bytesPerSlot = 128
 
 // NewCache returns a cache of about that size, for the tables whose tags are listed.
-func NewCache(size int, tables string) *Cache {
-	return &Cache{tables: tables, slots: make([]slot, size/bytesPerSlot), ring: newRing(size)}
+// Of the rare ones, which are asked about far more keys than they have, it knows every key.
+func NewCache(size int, tables, rare string) *Cache {
+	c := &Cache{tables: tables, rare: map[byte]*rareTable{}, slots: make([]slot, size/bytesPerSlot), ring: newRing(size)}
+	for _, tag := range []byte(rare) {
+		c.rare[tag] = new(rareTable)
+	}
+	return c
 }
 
 // Begin puts the cache in front of tx, for applying the log's entry at index.
@@ -89,6 +95,11 @@ func (c *Cache) recall(s *slot, key []byte) (value []byte, known bool) {
 
 // Get implements Reader.
 func (c *Cache) Get(key []byte) (value []byte, err error) {
+	if table := c.rare[key[0]]; table != nil {
+		if absent, err := table.lacks(c.Tx, key); absent || err != nil {
+			return nil, err
+		}
+	}
 	s := c.slot(key)
 	if value, known := c.recall(s, key); known {
 		return value, nil
@@ -118,6 +129,9 @@ func (c *Cache) Delete(key []byte) {
 }
 
 func (c *Cache) wrote(key, value []byte) {
+	if table := c.rare[key[0]]; table != nil {
+		table.note(key, value != nil)
+	}
 	s := c.slot(key)
 	s.written = c.index
 	c.keep(s, key, value)
