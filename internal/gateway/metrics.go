@@ -23,7 +23,7 @@ type metrics struct {
 	servedBytes, refusals                                  *prometheus.CounterVec
 	commitLatency, commitToPush                            prometheus.Histogram
 	inlineSent, inlineShed, inlineBytes                    prometheus.Counter
-	heldSeconds                                            *prometheus.CounterVec
+	heldSeconds, wastedBytes                               *prometheus.CounterVec
 	moves, sentAway, homesLeft                             *prometheus.CounterVec
 	steps                                                  *prometheus.HistogramVec
 }
@@ -74,6 +74,7 @@ func newMetrics(s *Server) *metrics {
 		inlineSent:      counter("riders_sent_total", "Updates with their content inline."),
 		inlineShed:      counter("riders_shed_total", "Updates sent without some of their content, because the device or the gateway had no room."),
 		inlineBytes:     counter("rider_bytes_total", "Bytes of content that went inline with updates."),
+		wastedBytes:     counters("wasted_bytes_total", "Content that came for nothing: unoffered, refused for another reason, or read for a fetch that failed.", "work"),
 		heldSeconds:     counters("held_seconds_total", "Time for which work had waited over 250 ms for its turn.", "work"),
 		steps:           with.NewHistogramVec(prometheus.HistogramOpts{Name: "vouch_gateway_step_seconds", Help: "The steps of commits, deliveries and fetches.", Buckets: latencyBuckets}, []string{"step"}),
 		commitToPush:    histogram("commit_to_push_seconds", "From the shard's time on a revision until it is queued for the last subscriber here. Includes clock error."),
@@ -84,6 +85,10 @@ func newMetrics(s *Server) *metrics {
 }
 
 func (m *metrics) refused(reason string) { m.refusals.WithLabelValues(reason).Inc() }
+
+func (m *metrics) wasted(work string, bytes int) {
+	m.wastedBytes.WithLabelValues(work).Add(float64(bytes))
+}
 
 func (m *metrics) committed(ops int, took time.Duration) {
 	m.ops.Add(float64(ops))

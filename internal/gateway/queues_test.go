@@ -113,6 +113,7 @@ func TestContentIsNotSentAgainWhileItWouldBeRefused(t *testing.T) {
 		})
 		time.Sleep(20 * time.Second)
 		require.Less(t, d.cable.sent.Load(), int64(small+large)*11/10)
+		require.InEpsilon(t, small+large, c.gateways[0].count("wasted_bytes_total"), 0.01)
 		c.gateways[0].upstream.stalled.Store(nil)
 		require.NoError(t, saving.Wait())
 		d.hears(2)
