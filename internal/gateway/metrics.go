@@ -50,6 +50,8 @@ func newMetrics(s *Server) *metrics {
 	gauge("devices_behind", "Connected devices that have lacked a revision for over 10 s.", s.countBehind)
 	gauge("commits_in_flight", "Commits not yet answered.", func() int { return int(s.load.commits.Load()) })
 	gauge("commits_in_line", "Commits and fetches waiting for a turn.", func() int { return s.load.deliveries.State().Waiting + s.load.stores.State().Waiting })
+	gauge("window_bytes", "How many may be on their way to devices.", s.load.deliveries.Size)
+	gauge("full_shards", "Shards for which commits are waiting.", func() int { return s.load.deliveries.State().Shards })
 	gauge("undelivered_bytes", "Updates and small blocks on their way to devices.", func() int { return s.load.deliveries.State().Held })
 	with.NewGaugeFunc(prometheus.GaugeOpts(opts("lag_seconds", "How long work has been waiting because the gateway is past its capacity.")), func() float64 { return time.Duration(s.load.lag.Load()).Seconds() })
 	gauge("stale_groups", "Metadata groups whose leader has gone silent.", func() int { _, stale := s.freshness(); return len(stale) })

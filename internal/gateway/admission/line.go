@@ -143,11 +143,18 @@ type State struct {
 	Waiting int
 	Waited  time.Duration // The longest.
 	Full    bool          // Otherwise work waits for its own key, or for a shard.
+	Shards  int           // Those that commits are waiting for.
 }
 
 // State says how it stands.
 func (l *Line[K]) State(now time.Time) State {
-	return State{Held: l.held, Waiting: l.waiting.Len(), Waited: waited(now, &l.waiting), Full: l.counted(l.Ceiling(now)/mostCounted) >= l.Size(now)}
+	state := State{Held: l.held, Waiting: l.waiting.Len(), Waited: waited(now, &l.waiting), Full: l.counted(l.Ceiling(now)/mostCounted) >= l.Size(now)}
+	for _, s := range l.shards {
+		if len(s.waiting) > 0 && s.held >= s.size(now) {
+			state.Shards++
+		}
+	}
+	return state
 }
 
 // counted is what is held, with at most so much for each key.

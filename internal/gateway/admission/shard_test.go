@@ -57,7 +57,7 @@ func TestAnotherGatewaysCommitWaitsForNoShardHere(t *testing.T) {
 	for range 20 {
 		line.Join(now, 0, &Ticket{Work: Work{Shard: shard, Ops: 1}})
 	}
-	require.Positive(t, line.State(now).Waiting)
+	require.Equal(t, 1, line.State(now).Shards)
 	for range 2 {
 		relayed := new(Ticket)
 		line.Join(now, 0, relayed)
