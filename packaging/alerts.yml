@@ -89,6 +89,15 @@ groups:
         for: 5m
         annotations:
           summary: "Administrators' latest decisions are not beside the backups, so a restore would forget them."
+      - alert: VouchVaultLate
+        expr: max(vouch_problems{kind="vault_late_shards"}) > 0
+        annotations:
+          summary: "The vault is over five minutes behind. 'vouch admin vault status' says why."
+      - alert: VouchVaultDamaged
+        expr: max(vouch_problems{kind="vault_damaged_objects"}) > 0
+        for: 1h
+        annotations:
+          summary: "{{ $value }} objects in the vault are damaged, and have not been replaced."
       - alert: VouchWorkLost
         expr: max(vouch_problems{kind="lost_save_devices"}) > 0
         annotations:

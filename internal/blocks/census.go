@@ -62,6 +62,7 @@ func (s *Server) countPage(ctx context.Context, current *session, shard uint32, 
 	if !sure {
 		return
 	}
+	absent = s.recallAll(ctx, absent)
 	for counter, some := range s.byServer(current, absent, 0) { // It notes what a check finds absent.
 		_, _ = s.peers.Probe(ctx, counter, &wire.ProbeRequest{Keys: wire.JoinKeys(some), Depth: wire.ProbeRequest_MEDIUM}) // Or in the next tour.
 	}

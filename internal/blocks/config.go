@@ -21,6 +21,7 @@ type Config struct {
 	FS         disk.FS // Dir, if nil.
 	IndexFS    vfs.FS  // The real disk if nil.
 	Seeds      []string
+	VaultKey   string // The file, which need not exist.
 	Dialer     rpc.Dialer
 	Clock      clock.Clock  // time.Now if nil. Safety never rests on it.
 	Logger     *slog.Logger // slog.Default() if nil.

@@ -19,6 +19,7 @@ func (s *Server) Register(mux *rpc.Mux) {
 	wire.StoreBlocks.HandleLater(mux, s.store)
 	handle(s, mux, wire.ReadBlock, s.read)
 	handle(s, mux, wire.ReadPart, s.readPart)
+	handle(s, mux, wire.RecallBlock, s.recall)
 	handle(s, mux, wire.ProbeBlocks, s.probe)
 	handle(s, mux, wire.FetchBlocks, s.fetch)
 	handle(s, mux, wire.DeleteBlocks, s.delete)
@@ -224,7 +225,7 @@ func (s *Server) status(_ context.Context, current *session, request *wire.Block
 	if request.Peer == "" {
 		reply.InReserve, reply.StoppedFolders = s.reserve.State(diskOf(current.store))
 		reply.LostBlocks += uint64(len(current.missing.list(sureAfter)))
-		reply.Problem = s.problem(current)
+		reply.Problem, reply.Keeper = s.problem(current), s.keepers.Status()
 		for _, server := range s.peers.Layout().Servers {
 			if current.repairer.Gone(server.Name) {
 				reply.GivenUp = append(reply.GivenUp, server.Name)

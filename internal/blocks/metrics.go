@@ -9,7 +9,7 @@ import (
 
 type metrics struct {
 	storedBytes, reads, readBytes, probed, scrubbedBytes prometheus.Counter
-	copied, handedOver, collected, wanted                prometheus.Counter
+	copied, handedOver, collected, wanted, recalled      prometheus.Counter
 	storeSeconds                                         prometheus.Histogram
 }
 
@@ -44,6 +44,7 @@ func newMetrics(registerer prometheus.Registerer, figures func() (*wire.BlockSta
 		handedOver:    counter("handed_over_total", "Copies dropped because they belong elsewhere."),
 		collected:     counter("collected_total", "Copies deleted as garbage."),
 		wanted:        counter("wanted_total", "Requests to devices for a block that no server could supply."),
+		recalled:      counter("recalled_total", "Blocks read back from the vault."),
 		storeSeconds: factory.NewHistogram(prometheus.HistogramOpts{
 			Name: prefix + "store_seconds", Help: "Time to check a batch and make it durable.",
 			Buckets: prometheus.ExponentialBuckets(0.00025, 2, 16),

@@ -12,6 +12,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
 	"golang.org/x/sync/singleflight"
 	"golang.org/x/time/rate"
 
@@ -24,6 +25,7 @@ import (
 	"vouch/internal/disk"
 	"vouch/internal/meta/metaclient"
 	"vouch/internal/rpc"
+	"vouch/internal/vault/keeper"
 	"vouch/internal/wire"
 	"vouch/internal/yield"
 )
@@ -45,13 +47,16 @@ type Server struct {
 	peers   *blockclient.Client
 	metrics *metrics
 
-	reserve    reserve.Ledger
-	collected  collected
-	complaints rate.Sometimes
-	fetches    singleflight.Group
-	fetchSlots chan struct{}
-	throttle   *throttle.Throttle
-	upkeep     *yield.Yield // To small saves.
+	reserve     reserve.Ledger
+	collected   collected
+	complaints  rate.Sometimes
+	fetches     singleflight.Group
+	fetchSlots  chan struct{}
+	keepers     *keeper.Service
+	recalls     singleflight.Group
+	recallSlots *semaphore.Weighted
+	throttle    *throttle.Throttle
+	upkeep      *yield.Yield // To small saves.
 	// A repaired block has been refused for lack of room.
 	repairWantsRoom atomic.Bool
 	// The bytes of small and of large blocks that wait for the disk.
@@ -80,7 +85,12 @@ var errOpening = rpc.Errorf(rpc.Unavailable, "the block store is being opened")
 // Open prepares a server. Run opens the store, which can take long if the
 // index has to be rebuilt.
 func Open(cfg Config) (*Server, error) {
-	return open(cfg, metaclient.New(metaclient.Config{Seeds: cfg.Seeds, Dialer: cfg.Dialer, Dir: cfg.Dir, Relayed: true}))
+	meta := metaclient.New(metaclient.Config{Seeds: cfg.Seeds, Dialer: cfg.Dialer, Dir: cfg.Dir, Relayed: true})
+	s, err := open(cfg, meta)
+	if err == nil {
+		s.keepers.Shared.Shards = meta
+	}
+	return s, err
 }
 
 func open(cfg Config, meta metadata) (*Server, error) {
@@ -95,6 +105,7 @@ func open(cfg Config, meta metadata) (*Server, error) {
 	s := &Server{cfg: cfg, meta: meta, fetchSlots: make(chan struct{}, fetchesAtOnce), complaints: rate.Sometimes{Interval: 10 * time.Second}}
 	s.throttle, s.upkeep = throttle.New(cfg.RepairRate), yield.New()
 	s.peers = blockclient.New(blockclient.Config{Dialer: cfg.Dialer, Map: meta.Map})
+	s.keepers, s.recallSlots = s.newKeepers(), semaphore.NewWeighted(recallsAtOnce)
 	s.metrics = newMetrics(cfg.Registerer, s.figures)
 	return s, nil
 }
@@ -165,6 +176,7 @@ func (s *Server) runSession(ctx context.Context) (err error) {
 	current.users.Go(func() { s.renewFilter(ctx, store) })
 	current.users.Go(func() { s.followMissing(ctx, current) })
 	current.users.Go(func() { s.census(ctx, current) })
+	current.users.Go(func() { s.keepers.Run(ctx) })
 	s.setSession(current)
 	select {
 	case <-ctx.Done():

@@ -31,6 +31,7 @@ type Purged struct {
 	ConflictCopies []string `json:"conflict_copies"`
 	Untold         []string `json:"untold"` // Devices that are known to have had it, and no longer have the folder.
 	Backups        []string `json:"backups"`
+	Vault          string   `json:"vault,omitempty"`
 }
 
 // Purge is the files that have a path, or had it when they were deleted.
@@ -158,6 +159,9 @@ func (a *Admin) isAnothers(ctx context.Context, p *Purge, at []byte) (bool, erro
 func (a *Admin) findRemains(ctx context.Context, p *Purge) error {
 	keeping, err := a.Meta.Keeping(ctx, &wire.Keeping{})
 	if err != nil {
+		return err
+	}
+	if p.Vault, err = a.VaultPlace(ctx); err != nil {
 		return err
 	}
 	p.Backups = []string{}

@@ -66,7 +66,7 @@ func summarize(latest *sample, now time.Time) summary {
 	if since := latest.Recent.GetSinceNs(); now.Sub(time.Unix(0, since)) < activity.Window {
 		busySince = since
 	}
-	return summary{
+	s := summary{
 		BusySince: busySince,
 		Report:    r, At: latest.At.UnixNano(), Stale: now.Sub(latest.At) > staleAfter,
 		Tiles: []tile{
@@ -89,6 +89,10 @@ func summarize(latest *sample, now time.Time) summary {
 		Busy:    worst(byDevice(latest.Recent.GetDevices()), latest.Recent != nil && r.Counts[health.StoppedGroups] == health.Exactly(0)),
 		Lagging: worst(latest.Lagging(), r.Counts[health.Behind].Exact),
 	}
+	if r.Vault != nil {
+		s.Tiles = append(s.Tiles, tile{health.Exactly(uint64(r.Vault.LagS)), "seconds of the vault's lag", "", r.Counts[health.LateShards].N > 0})
+	}
+	return s
 }
 
 func byDevice(recent []*wire.Activity) []*wire.Activity {

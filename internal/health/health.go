@@ -24,6 +24,9 @@ type Facts struct {
 	Activity []*wire.Activity
 	Stops    Stops
 	Room     Room
+	// Vault has each shard's state, unless they are of a release that has none, or it is unknown.
+	Vault        []*wire.VaultPage
+	VaultUnknown bool
 }
 
 // Kind is a sort of problem. Its text is a label in metrics and a key in JSON.
@@ -49,7 +52,7 @@ const (
 )
 
 // Kinds lists every kind.
-var Kinds = []Kind{Unanswered, FailingServers, StoppedGroups, ThinGroups, OneZoneGroups, Rollbacks, UnkeptDecisions, BlockServersLacking, LostBlocks, MissingCopies, OneZoneBlocks, InReserve, StoppedFolders, OverQuota, NearQuota, MassChanges, Braked, Frozen, Holding, LostSaves, Sick, Behind}
+var Kinds = []Kind{Unanswered, FailingServers, StoppedGroups, ThinGroups, OneZoneGroups, Rollbacks, UnkeptDecisions, BlockServersLacking, LostBlocks, MissingCopies, OneZoneBlocks, LateShards, DamagedObjects, InReserve, StoppedFolders, OverQuota, NearQuota, MassChanges, Braked, Frozen, Holding, LostSaves, Sick, Behind}
 
 // Problem is one thing that is wrong.
 type Problem struct {
@@ -73,6 +76,7 @@ type Report struct {
 	// Folders has the largest, and the largest of those near their quotas. StoredBytes covers all.
 	Folders     []usage.Folder `json:"folders"`
 	StoredBytes Figure         `json:"stored_bytes"`
+	Vault       *Vault         `json:"vault"` // Nil if there is none, or it is unknown.
 }
 
 // Judge makes the report.
@@ -88,6 +92,7 @@ func Judge(f Facts) Report {
 	r.judgeGroups(f)
 	r.judgeBlocks(f)
 	r.judgeZones(f)
+	r.judgeVault(f)
 	r.judgeRoom(f)
 	r.judgeBrakes(f)
 	r.judgeAlarms(f)

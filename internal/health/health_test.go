@@ -134,6 +134,7 @@ func TestJudge(t *testing.T) {
 			0,
 		},
 		"nothing answers": {func(f *Facts) { *f = Facts{FleetErr: errDown} }, counts{
+			LateShards: "unknown", DamagedObjects: "unknown",
 			Unanswered: "1", FailingServers: "unknown", StoppedGroups: "unknown", ThinGroups: "unknown", BlockServersLacking: "unknown", LostBlocks: "unknown", MissingCopies: "unknown",
 			InReserve: "unknown", StoppedFolders: "unknown", NearQuota: "unknown", OverQuota: "unknown", OneZoneGroups: "unknown", OneZoneBlocks: "unknown",
 			Rollbacks: "unknown", UnkeptDecisions: "unknown", MassChanges: "unknown", Braked: "unknown", Frozen: "unknown", Holding: "unknown", LostSaves: "unknown", Sick: "unknown", Behind: "unknown",

@@ -21,6 +21,7 @@ func (s *Server) registerShardCalls(mux *rpc.Mux) {
 	wire.MetaWitness.Handle(mux, s.witness)
 	wire.MetaRewind.Handle(mux, s.rewind)
 	s.registerBrakeCalls(mux)
+	s.registerVaultCalls(mux)
 
 	wire.MetaEpoch.Handle(mux, shardRead(s, func(r kv.Reader, _ *wire.ShardRequest) (*wire.EpochReply, error) {
 		state, err := folder.State(r)

@@ -993,15 +993,16 @@ type BlockStatusReply struct {
 	Full        bool                   `protobuf:"varint,9,opt,name=full,proto3" json:"full,omitempty"`
 	Settled     bool                   `protobuf:"varint,10,opt,name=settled,proto3" json:"settled,omitempty"` // No repair or rebalancing is outstanding here.
 	// Estimates of this server's share, to be summed over the servers.
-	MissingCopies     uint64   `protobuf:"varint,11,opt,name=missing_copies,json=missingCopies,proto3" json:"missing_copies,omitempty"` // Copies that repair has yet to make.
-	LostBlocks        uint64   `protobuf:"varint,12,opt,name=lost_blocks,json=lostBlocks,proto3" json:"lost_blocks,omitempty"`          // Blocks with no good copy on any server that answers.
-	InReserve         bool     `protobuf:"varint,13,opt,name=in_reserve,json=inReserve,proto3" json:"in_reserve,omitempty"`
-	StoppedFolders    []uint64 `protobuf:"varint,14,rep,packed,name=stopped_folders,json=stoppedFolders,proto3" json:"stopped_folders,omitempty"`     // Those that have had their share of the reserve.
-	Problem           string   `protobuf:"bytes,15,opt,name=problem,proto3" json:"problem,omitempty"`                                                 // Why its disk takes no writes.
-	GivenUp           []string `protobuf:"bytes,19,rep,name=given_up,json=givenUp,proto3" json:"given_up,omitempty"`                                  // The servers whose copies lost_blocks leaves out.
-	KnowsZones        bool     `protobuf:"varint,16,opt,name=knows_zones,json=knowsZones,proto3" json:"knows_zones,omitempty"`                        // It gives these shares too:
-	OneZoneBlocks     uint64   `protobuf:"varint,17,opt,name=one_zone_blocks,json=oneZoneBlocks,proto3" json:"one_zone_blocks,omitempty"`             // Blocks with several copies, all in one zone of three or more.
-	CopiesWithoutRoom uint64   `protobuf:"varint,18,opt,name=copies_without_room,json=copiesWithoutRoom,proto3" json:"copies_without_room,omitempty"` // Those of missing_copies that would fit only in a reserve.
+	MissingCopies     uint64        `protobuf:"varint,11,opt,name=missing_copies,json=missingCopies,proto3" json:"missing_copies,omitempty"` // Copies that repair has yet to make.
+	LostBlocks        uint64        `protobuf:"varint,12,opt,name=lost_blocks,json=lostBlocks,proto3" json:"lost_blocks,omitempty"`          // Blocks with no good copy on any server that answers.
+	InReserve         bool          `protobuf:"varint,13,opt,name=in_reserve,json=inReserve,proto3" json:"in_reserve,omitempty"`
+	StoppedFolders    []uint64      `protobuf:"varint,14,rep,packed,name=stopped_folders,json=stoppedFolders,proto3" json:"stopped_folders,omitempty"`     // Those that have had their share of the reserve.
+	Problem           string        `protobuf:"bytes,15,opt,name=problem,proto3" json:"problem,omitempty"`                                                 // Why its disk takes no writes.
+	GivenUp           []string      `protobuf:"bytes,19,rep,name=given_up,json=givenUp,proto3" json:"given_up,omitempty"`                                  // The servers whose copies lost_blocks leaves out.
+	KnowsZones        bool          `protobuf:"varint,16,opt,name=knows_zones,json=knowsZones,proto3" json:"knows_zones,omitempty"`                        // It gives these shares too:
+	OneZoneBlocks     uint64        `protobuf:"varint,17,opt,name=one_zone_blocks,json=oneZoneBlocks,proto3" json:"one_zone_blocks,omitempty"`             // Blocks with several copies, all in one zone of three or more.
+	CopiesWithoutRoom uint64        `protobuf:"varint,18,opt,name=copies_without_room,json=copiesWithoutRoom,proto3" json:"copies_without_room,omitempty"` // Those of missing_copies that would fit only in a reserve.
+	Keeper            *KeeperStatus `protobuf:"bytes,80,opt,name=keeper,proto3" json:"keeper,omitempty"`                                                   // Not for a peer.
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -1169,6 +1170,13 @@ func (x *BlockStatusReply) GetCopiesWithoutRoom() uint64 {
 	return 0
 }
 
+func (x *BlockStatusReply) GetKeeper() *KeeperStatus {
+	if x != nil {
+		return x.Keeper
+	}
+	return nil
+}
+
 // RepairState is what a block server remembers of its repair work.
 type RepairState struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1294,7 +1302,7 @@ var File_blocks_proto protoreflect.FileDescriptor
 
 const file_blocks_proto_rawDesc = "" +
 	"\n" +
-	"\fblocks.proto\x12\x05vouch\x1a\rhistory.proto\"A\n" +
+	"\fblocks.proto\x12\x05vouch\x1a\rhistory.proto\x1a\vvault.proto\"A\n" +
 	"\x12StoreBlocksRequest\x12+\n" +
 	"\x06blocks\x18\x01 \x03(\v2\x13.vouch.StampedBlockR\x06blocks\"j\n" +
 	"\fStampedBlock\x12\x10\n" +
@@ -1367,7 +1375,7 @@ const file_blocks_proto_rawDesc = "" +
 	"\x12BlockStatusRequest\x12\x12\n" +
 	"\x04peer\x18\x01 \x01(\tR\x04peer\x12\x1b\n" +
 	"\tpeer_boot\x18\x02 \x01(\x06R\bpeerBoot\x12$\n" +
-	"\x04seen\x18\x03 \x01(\v2\x10.vouch.StoreMarkR\x04seen\"\xf7\x04\n" +
+	"\x04seen\x18\x03 \x01(\v2\x10.vouch.StoreMarkR\x04seen\"\xa4\x05\n" +
 	"\x10BlockStatusReply\x12$\n" +
 	"\x04mark\x18\x01 \x01(\v2\x10.vouch.StoreMarkR\x04mark\x12\x16\n" +
 	"\x06intact\x18\x02 \x01(\bR\x06intact\x12\x1f\n" +
@@ -1395,7 +1403,8 @@ const file_blocks_proto_rawDesc = "" +
 	"\vknows_zones\x18\x10 \x01(\bR\n" +
 	"knowsZones\x12&\n" +
 	"\x0fone_zone_blocks\x18\x11 \x01(\x04R\roneZoneBlocks\x12.\n" +
-	"\x13copies_without_room\x18\x12 \x01(\x04R\x11copiesWithoutRoom\"\xc7\x01\n" +
+	"\x13copies_without_room\x18\x12 \x01(\x04R\x11copiesWithoutRoom\x12+\n" +
+	"\x06keeper\x18P \x01(\v2\x13.vouch.KeeperStatusR\x06keeper\"\xc7\x01\n" +
 	"\vRepairState\x12-\n" +
 	"\x05peers\x18\x01 \x03(\v2\x17.vouch.RepairState.PeerR\x05peers\x12\x10\n" +
 	"\x03map\x18\x02 \x01(\fR\x03map\x12\x18\n" +
@@ -1446,6 +1455,7 @@ var file_blocks_proto_goTypes = []any{
 	(*RepairState)(nil),         // 17: vouch.RepairState
 	(*RepairState_Peer)(nil),    // 18: vouch.RepairState.Peer
 	(*HistoryMark)(nil),         // 19: vouch.HistoryMark
+	(*KeeperStatus)(nil),        // 20: vouch.KeeperStatus
 }
 var file_blocks_proto_depIdxs = []int32{
 	3,  // 0: vouch.StoreBlocksRequest.blocks:type_name -> vouch.StampedBlock
@@ -1455,13 +1465,14 @@ var file_blocks_proto_depIdxs = []int32{
 	19, // 4: vouch.DeleteBlocksRequest.history:type_name -> vouch.HistoryMark
 	8,  // 5: vouch.BlockStatusRequest.seen:type_name -> vouch.StoreMark
 	8,  // 6: vouch.BlockStatusReply.mark:type_name -> vouch.StoreMark
-	18, // 7: vouch.RepairState.peers:type_name -> vouch.RepairState.Peer
-	8,  // 8: vouch.RepairState.Peer.seen:type_name -> vouch.StoreMark
-	9,  // [9:9] is the sub-list for method output_type
-	9,  // [9:9] is the sub-list for method input_type
-	9,  // [9:9] is the sub-list for extension type_name
-	9,  // [9:9] is the sub-list for extension extendee
-	0,  // [0:9] is the sub-list for field type_name
+	20, // 7: vouch.BlockStatusReply.keeper:type_name -> vouch.KeeperStatus
+	18, // 8: vouch.RepairState.peers:type_name -> vouch.RepairState.Peer
+	8,  // 9: vouch.RepairState.Peer.seen:type_name -> vouch.StoreMark
+	10, // [10:10] is the sub-list for method output_type
+	10, // [10:10] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_blocks_proto_init() }
@@ -1470,6 +1481,7 @@ func file_blocks_proto_init() {
 		return
 	}
 	file_history_proto_init()
+	file_vault_proto_init()
 	file_blocks_proto_msgTypes[12].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

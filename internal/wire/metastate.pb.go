@@ -42,6 +42,7 @@ type ShardCommand struct {
 	Lock           *LockRequest           `protobuf:"bytes,60,opt,name=lock,proto3" json:"lock,omitempty"`
 	ListDoubts     uint64                 `protobuf:"varint,70,opt,name=list_doubts,json=listDoubts,proto3" json:"list_doubts,omitempty"` // In this folder.
 	Brake          *BrakeRequest          `protobuf:"bytes,80,opt,name=brake,proto3" json:"brake,omitempty"`
+	Vault          *VaultCommand          `protobuf:"bytes,81,opt,name=vault,proto3" json:"vault,omitempty"`
 	Era            uint64                 `protobuf:"varint,90,opt,name=era,proto3" json:"era,omitempty"`                                         // That of the group's log. Each recovery begins a later one.
 	EraEndsLocks   bool                   `protobuf:"varint,91,opt,name=era_ends_locks,json=eraEndsLocks,proto3" json:"era_ends_locks,omitempty"` // Set with every era, but for the first logs of format 5.
 	Purge          *PurgeCommand          `protobuf:"bytes,110,opt,name=purge,proto3" json:"purge,omitempty"`
@@ -186,6 +187,13 @@ func (x *ShardCommand) GetBrake() *BrakeRequest {
 	return nil
 }
 
+func (x *ShardCommand) GetVault() *VaultCommand {
+	if x != nil {
+		return x.Vault
+	}
+	return nil
+}
+
 func (x *ShardCommand) GetEra() uint64 {
 	if x != nil {
 		return x.Era
@@ -295,8 +303,9 @@ type ShardState struct {
 	Released       uint64                 `protobuf:"varint,7,opt,name=released,proto3" json:"released,omitempty"`                                  // The last position in the queue of released blocks.
 	Forgotten      uint64                 `protobuf:"varint,8,opt,name=forgotten,proto3" json:"forgotten,omitempty"`
 	RunningNs      int64                  `protobuf:"varint,9,opt,name=running_ns,json=runningNs,proto3" json:"running_ns,omitempty"` // A clock that was set once, and moves only as fast as servers run.
-	Era            uint64                 `protobuf:"varint,90,opt,name=era,proto3" json:"era,omitempty"`                             // As in the last command that had one.
-	Fork           uint64                 `protobuf:"varint,91,opt,name=fork,proto3" json:"fork,omitempty"`                           // The id of the last Fork: a restore's number, or a recovery's era.
+	Vault          *VaultState            `protobuf:"bytes,80,opt,name=vault,proto3" json:"vault,omitempty"`
+	Era            uint64                 `protobuf:"varint,90,opt,name=era,proto3" json:"era,omitempty"`   // As in the last command that had one.
+	Fork           uint64                 `protobuf:"varint,91,opt,name=fork,proto3" json:"fork,omitempty"` // The id of the last Fork: a restore's number, or a recovery's era.
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -392,6 +401,13 @@ func (x *ShardState) GetRunningNs() int64 {
 		return x.RunningNs
 	}
 	return 0
+}
+
+func (x *ShardState) GetVault() *VaultState {
+	if x != nil {
+		return x.Vault
+	}
+	return nil
 }
 
 func (x *ShardState) GetEra() uint64 {
@@ -1502,8 +1518,8 @@ var File_metastate_proto protoreflect.FileDescriptor
 const file_metastate_proto_rawDesc = "" +
 	"\n" +
 	"\x0fmetastate.proto\x12\x05vouch\x1a\vmodel.proto\x1a\vbrake.proto\x1a\n" +
-	"held.proto\x1a\vlocks.proto\x1a\rcontrol.proto\x1a\x0fdecisions.proto\x1a\ffolder.proto\x1a\fpeople.proto\x1a\fsignin.proto\x1a\vpurge.proto\x1a\vshard.proto\x1a\vsites.proto\x1a\vtrust.proto\x1a\vusage.proto\x1a\tweb.proto\x1a\n" +
-	"wipe.proto\x1a\vdeeds.proto\"\xcf\x05\n" +
+	"held.proto\x1a\vlocks.proto\x1a\rcontrol.proto\x1a\x0fdecisions.proto\x1a\ffolder.proto\x1a\fpeople.proto\x1a\fsignin.proto\x1a\vpurge.proto\x1a\vshard.proto\x1a\vsites.proto\x1a\vtrust.proto\x1a\vusage.proto\x1a\tweb.proto\x1a\vvault.proto\x1a\n" +
+	"wipe.proto\x1a\vdeeds.proto\"\xfa\x05\n" +
 	"\fShardCommand\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x17\n" +
 	"\atime_ns\x18\x02 \x01(\x03R\x06timeNs\x12,\n" +
@@ -1525,7 +1541,8 @@ const file_metastate_proto_rawDesc = "" +
 	"\x04lock\x18< \x01(\v2\x12.vouch.LockRequestR\x04lock\x12\x1f\n" +
 	"\vlist_doubts\x18F \x01(\x04R\n" +
 	"listDoubts\x12)\n" +
-	"\x05brake\x18P \x01(\v2\x13.vouch.BrakeRequestR\x05brake\x12\x10\n" +
+	"\x05brake\x18P \x01(\v2\x13.vouch.BrakeRequestR\x05brake\x12)\n" +
+	"\x05vault\x18Q \x01(\v2\x13.vouch.VaultCommandR\x05vault\x12\x10\n" +
 	"\x03era\x18Z \x01(\x04R\x03era\x12$\n" +
 	"\x0eera_ends_locks\x18[ \x01(\bR\feraEndsLocks\x12)\n" +
 	"\x05purge\x18n \x01(\v2\x13.vouch.PurgeCommandR\x05purge\x12)\n" +
@@ -1538,7 +1555,7 @@ const file_metastate_proto_rawDesc = "" +
 	"\x05Found\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x19\n" +
 	"\x05value\x18\x02 \x01(\fH\x00R\x05value\x88\x01\x01B\b\n" +
-	"\x06_value\"\xb7\x02\n" +
+	"\x06_value\"\xe0\x02\n" +
 	"\n" +
 	"ShardState\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x14\n" +
@@ -1550,7 +1567,8 @@ const file_metastate_proto_rawDesc = "" +
 	"\breleased\x18\a \x01(\x04R\breleased\x12\x1c\n" +
 	"\tforgotten\x18\b \x01(\x04R\tforgotten\x12\x1d\n" +
 	"\n" +
-	"running_ns\x18\t \x01(\x03R\trunningNs\x12\x10\n" +
+	"running_ns\x18\t \x01(\x03R\trunningNs\x12'\n" +
+	"\x05vault\x18P \x01(\v2\x11.vouch.VaultStateR\x05vault\x12\x10\n" +
 	"\x03era\x18Z \x01(\x04R\x03era\x12\x12\n" +
 	"\x04fork\x18[ \x01(\x04R\x04fork\"\xb8\x03\n" +
 	"\vFolderState\x12!\n" +
@@ -1690,41 +1708,43 @@ var file_metastate_proto_goTypes = []any{
 	(*UsageCommand)(nil),       // 14: vouch.UsageCommand
 	(*LockRequest)(nil),        // 15: vouch.LockRequest
 	(*BrakeRequest)(nil),       // 16: vouch.BrakeRequest
-	(*PurgeCommand)(nil),       // 17: vouch.PurgeCommand
-	(*Undoing)(nil),            // 18: vouch.Undoing
-	(*Downloads)(nil),          // 19: vouch.Downloads
-	(*Cursor)(nil),             // 20: vouch.Cursor
-	(*Usage)(nil),              // 21: vouch.Usage
-	(*FolderLocks)(nil),        // 22: vouch.FolderLocks
-	(*FolderBrakes)(nil),       // 23: vouch.FolderBrakes
-	(*Fork)(nil),               // 24: vouch.Fork
-	(*Revision)(nil),           // 25: vouch.Revision
-	(*FirstCommit)(nil),        // 26: vouch.FirstCommit
-	(Outcome_Result)(0),        // 27: vouch.Outcome.Result
-	(*Attributes)(nil),         // 28: vouch.Attributes
-	(*ClusterMap)(nil),         // 29: vouch.ClusterMap
-	(*Change)(nil),             // 30: vouch.Change
-	(*CertificateRequest)(nil), // 31: vouch.CertificateRequest
-	(*IncidentReport)(nil),     // 32: vouch.IncidentReport
-	(*AuditNote)(nil),          // 33: vouch.AuditNote
-	(*MassChanges)(nil),        // 34: vouch.MassChanges
-	(*Sightings)(nil),          // 35: vouch.Sightings
-	(*Restrictions)(nil),       // 36: vouch.Restrictions
-	(*Rollback)(nil),           // 37: vouch.Rollback
-	(*Order)(nil),              // 38: vouch.Order
-	(*Keeping)(nil),            // 39: vouch.Keeping
-	(*HeldFiles)(nil),          // 40: vouch.HeldFiles
-	(*AcceptOrder)(nil),        // 41: vouch.AcceptOrder
-	(*Wipes)(nil),              // 42: vouch.Wipes
-	(*Wipe)(nil),               // 43: vouch.Wipe
-	(*SiteChange)(nil),         // 44: vouch.SiteChange
-	(*AccessChange)(nil),       // 45: vouch.AccessChange
-	(*SignInChange)(nil),       // 46: vouch.SignInChange
-	(*Lapse)(nil),              // 47: vouch.Lapse
-	(*WebChange)(nil),          // 48: vouch.WebChange
-	(*TrustChange)(nil),        // 49: vouch.TrustChange
-	(*Subject)(nil),            // 50: vouch.Subject
-	(*Totals)(nil),             // 51: vouch.Totals
+	(*VaultCommand)(nil),       // 17: vouch.VaultCommand
+	(*PurgeCommand)(nil),       // 18: vouch.PurgeCommand
+	(*Undoing)(nil),            // 19: vouch.Undoing
+	(*Downloads)(nil),          // 20: vouch.Downloads
+	(*VaultState)(nil),         // 21: vouch.VaultState
+	(*Cursor)(nil),             // 22: vouch.Cursor
+	(*Usage)(nil),              // 23: vouch.Usage
+	(*FolderLocks)(nil),        // 24: vouch.FolderLocks
+	(*FolderBrakes)(nil),       // 25: vouch.FolderBrakes
+	(*Fork)(nil),               // 26: vouch.Fork
+	(*Revision)(nil),           // 27: vouch.Revision
+	(*FirstCommit)(nil),        // 28: vouch.FirstCommit
+	(Outcome_Result)(0),        // 29: vouch.Outcome.Result
+	(*Attributes)(nil),         // 30: vouch.Attributes
+	(*ClusterMap)(nil),         // 31: vouch.ClusterMap
+	(*Change)(nil),             // 32: vouch.Change
+	(*CertificateRequest)(nil), // 33: vouch.CertificateRequest
+	(*IncidentReport)(nil),     // 34: vouch.IncidentReport
+	(*AuditNote)(nil),          // 35: vouch.AuditNote
+	(*MassChanges)(nil),        // 36: vouch.MassChanges
+	(*Sightings)(nil),          // 37: vouch.Sightings
+	(*Restrictions)(nil),       // 38: vouch.Restrictions
+	(*Rollback)(nil),           // 39: vouch.Rollback
+	(*Order)(nil),              // 40: vouch.Order
+	(*Keeping)(nil),            // 41: vouch.Keeping
+	(*HeldFiles)(nil),          // 42: vouch.HeldFiles
+	(*AcceptOrder)(nil),        // 43: vouch.AcceptOrder
+	(*Wipes)(nil),              // 44: vouch.Wipes
+	(*Wipe)(nil),               // 45: vouch.Wipe
+	(*SiteChange)(nil),         // 46: vouch.SiteChange
+	(*AccessChange)(nil),       // 47: vouch.AccessChange
+	(*SignInChange)(nil),       // 48: vouch.SignInChange
+	(*Lapse)(nil),              // 49: vouch.Lapse
+	(*WebChange)(nil),          // 50: vouch.WebChange
+	(*TrustChange)(nil),        // 51: vouch.TrustChange
+	(*Subject)(nil),            // 52: vouch.Subject
+	(*Totals)(nil),             // 53: vouch.Totals
 }
 var file_metastate_proto_depIdxs = []int32{
 	13, // 0: vouch.ShardCommand.commits:type_name -> vouch.ShardCommit
@@ -1732,52 +1752,54 @@ var file_metastate_proto_depIdxs = []int32{
 	14, // 2: vouch.ShardCommand.usage:type_name -> vouch.UsageCommand
 	15, // 3: vouch.ShardCommand.lock:type_name -> vouch.LockRequest
 	16, // 4: vouch.ShardCommand.brake:type_name -> vouch.BrakeRequest
-	17, // 5: vouch.ShardCommand.purge:type_name -> vouch.PurgeCommand
-	18, // 6: vouch.ShardCommand.undoing:type_name -> vouch.Undoing
-	19, // 7: vouch.ShardCommand.downloads:type_name -> vouch.Downloads
-	12, // 8: vouch.Scouting.found:type_name -> vouch.Scouting.Found
-	20, // 9: vouch.FolderState.head:type_name -> vouch.Cursor
-	20, // 10: vouch.FolderState.expired:type_name -> vouch.Cursor
-	21, // 11: vouch.FolderState.usage:type_name -> vouch.Usage
-	22, // 12: vouch.FolderState.locks:type_name -> vouch.FolderLocks
-	23, // 13: vouch.FolderState.brakes:type_name -> vouch.FolderBrakes
-	24, // 14: vouch.FolderState.forks:type_name -> vouch.Fork
-	25, // 15: vouch.LogEntry.revision:type_name -> vouch.Revision
-	7,  // 16: vouch.TreeNode.moves:type_name -> vouch.Moves
-	26, // 17: vouch.Moves.resent:type_name -> vouch.FirstCommit
-	7,  // 18: vouch.Moves.fresh:type_name -> vouch.Moves
-	27, // 19: vouch.Memo.result:type_name -> vouch.Outcome.Result
-	28, // 20: vouch.Memo.had:type_name -> vouch.Attributes
-	29, // 21: vouch.ControlCommand.found:type_name -> vouch.ClusterMap
-	30, // 22: vouch.ControlCommand.change:type_name -> vouch.Change
-	31, // 23: vouch.ControlCommand.certify:type_name -> vouch.CertificateRequest
-	32, // 24: vouch.ControlCommand.incidents:type_name -> vouch.IncidentReport
-	33, // 25: vouch.ControlCommand.note:type_name -> vouch.AuditNote
-	34, // 26: vouch.ControlCommand.mass_changes:type_name -> vouch.MassChanges
-	35, // 27: vouch.ControlCommand.sightings:type_name -> vouch.Sightings
-	10, // 28: vouch.ControlCommand.recovery:type_name -> vouch.Recovery
-	36, // 29: vouch.ControlCommand.reimpose:type_name -> vouch.Restrictions
-	37, // 30: vouch.ControlCommand.rollback:type_name -> vouch.Rollback
-	38, // 31: vouch.ControlCommand.order:type_name -> vouch.Order
-	39, // 32: vouch.ControlCommand.kept:type_name -> vouch.Keeping
-	40, // 33: vouch.ControlCommand.held:type_name -> vouch.HeldFiles
-	41, // 34: vouch.ControlCommand.accept:type_name -> vouch.AcceptOrder
-	42, // 35: vouch.ControlCommand.wipes:type_name -> vouch.Wipes
-	43, // 36: vouch.ControlCommand.wiped:type_name -> vouch.Wipe
-	44, // 37: vouch.ControlCommand.sites:type_name -> vouch.SiteChange
-	45, // 38: vouch.ControlCommand.access:type_name -> vouch.AccessChange
-	46, // 39: vouch.ControlCommand.sign_in:type_name -> vouch.SignInChange
-	47, // 40: vouch.ControlCommand.lapse:type_name -> vouch.Lapse
-	48, // 41: vouch.ControlCommand.web:type_name -> vouch.WebChange
-	49, // 42: vouch.ControlCommand.trust:type_name -> vouch.TrustChange
-	50, // 43: vouch.ControlCommand.caller:type_name -> vouch.Subject
-	29, // 44: vouch.Recovery.map:type_name -> vouch.ClusterMap
-	51, // 45: vouch.ControlState.totals:type_name -> vouch.Totals
-	46, // [46:46] is the sub-list for method output_type
-	46, // [46:46] is the sub-list for method input_type
-	46, // [46:46] is the sub-list for extension type_name
-	46, // [46:46] is the sub-list for extension extendee
-	0,  // [0:46] is the sub-list for field type_name
+	17, // 5: vouch.ShardCommand.vault:type_name -> vouch.VaultCommand
+	18, // 6: vouch.ShardCommand.purge:type_name -> vouch.PurgeCommand
+	19, // 7: vouch.ShardCommand.undoing:type_name -> vouch.Undoing
+	20, // 8: vouch.ShardCommand.downloads:type_name -> vouch.Downloads
+	12, // 9: vouch.Scouting.found:type_name -> vouch.Scouting.Found
+	21, // 10: vouch.ShardState.vault:type_name -> vouch.VaultState
+	22, // 11: vouch.FolderState.head:type_name -> vouch.Cursor
+	22, // 12: vouch.FolderState.expired:type_name -> vouch.Cursor
+	23, // 13: vouch.FolderState.usage:type_name -> vouch.Usage
+	24, // 14: vouch.FolderState.locks:type_name -> vouch.FolderLocks
+	25, // 15: vouch.FolderState.brakes:type_name -> vouch.FolderBrakes
+	26, // 16: vouch.FolderState.forks:type_name -> vouch.Fork
+	27, // 17: vouch.LogEntry.revision:type_name -> vouch.Revision
+	7,  // 18: vouch.TreeNode.moves:type_name -> vouch.Moves
+	28, // 19: vouch.Moves.resent:type_name -> vouch.FirstCommit
+	7,  // 20: vouch.Moves.fresh:type_name -> vouch.Moves
+	29, // 21: vouch.Memo.result:type_name -> vouch.Outcome.Result
+	30, // 22: vouch.Memo.had:type_name -> vouch.Attributes
+	31, // 23: vouch.ControlCommand.found:type_name -> vouch.ClusterMap
+	32, // 24: vouch.ControlCommand.change:type_name -> vouch.Change
+	33, // 25: vouch.ControlCommand.certify:type_name -> vouch.CertificateRequest
+	34, // 26: vouch.ControlCommand.incidents:type_name -> vouch.IncidentReport
+	35, // 27: vouch.ControlCommand.note:type_name -> vouch.AuditNote
+	36, // 28: vouch.ControlCommand.mass_changes:type_name -> vouch.MassChanges
+	37, // 29: vouch.ControlCommand.sightings:type_name -> vouch.Sightings
+	10, // 30: vouch.ControlCommand.recovery:type_name -> vouch.Recovery
+	38, // 31: vouch.ControlCommand.reimpose:type_name -> vouch.Restrictions
+	39, // 32: vouch.ControlCommand.rollback:type_name -> vouch.Rollback
+	40, // 33: vouch.ControlCommand.order:type_name -> vouch.Order
+	41, // 34: vouch.ControlCommand.kept:type_name -> vouch.Keeping
+	42, // 35: vouch.ControlCommand.held:type_name -> vouch.HeldFiles
+	43, // 36: vouch.ControlCommand.accept:type_name -> vouch.AcceptOrder
+	44, // 37: vouch.ControlCommand.wipes:type_name -> vouch.Wipes
+	45, // 38: vouch.ControlCommand.wiped:type_name -> vouch.Wipe
+	46, // 39: vouch.ControlCommand.sites:type_name -> vouch.SiteChange
+	47, // 40: vouch.ControlCommand.access:type_name -> vouch.AccessChange
+	48, // 41: vouch.ControlCommand.sign_in:type_name -> vouch.SignInChange
+	49, // 42: vouch.ControlCommand.lapse:type_name -> vouch.Lapse
+	50, // 43: vouch.ControlCommand.web:type_name -> vouch.WebChange
+	51, // 44: vouch.ControlCommand.trust:type_name -> vouch.TrustChange
+	52, // 45: vouch.ControlCommand.caller:type_name -> vouch.Subject
+	31, // 46: vouch.Recovery.map:type_name -> vouch.ClusterMap
+	53, // 47: vouch.ControlState.totals:type_name -> vouch.Totals
+	48, // [48:48] is the sub-list for method output_type
+	48, // [48:48] is the sub-list for method input_type
+	48, // [48:48] is the sub-list for extension type_name
+	48, // [48:48] is the sub-list for extension extendee
+	0,  // [0:48] is the sub-list for field type_name
 }
 
 func init() { file_metastate_proto_init() }
@@ -1800,6 +1822,7 @@ func file_metastate_proto_init() {
 	file_trust_proto_init()
 	file_usage_proto_init()
 	file_web_proto_init()
+	file_vault_proto_init()
 	file_wipe_proto_init()
 	file_deeds_proto_init()
 	file_metastate_proto_msgTypes[12].OneofWrappers = []any{}

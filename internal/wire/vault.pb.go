@@ -576,6 +576,7 @@ type VaultState struct {
 	Audits        uint64                 `protobuf:"varint,25,opt,name=audits,proto3" json:"audits,omitempty"` // The number of the last that ended.
 	AuditedNs     int64                  `protobuf:"varint,26,opt,name=audited_ns,json=auditedNs,proto3" json:"audited_ns,omitempty"`
 	ErasingAudit  uint64                 `protobuf:"varint,27,opt,name=erasing_audit,json=erasingAudit,proto3" json:"erasing_audit,omitempty"` // The number of the last that a purge has asked for.
+	Reign         uint64                 `protobuf:"fixed64,28,opt,name=reign,proto3" json:"reign,omitempty"`                                  // Of the last command that may have changed this, as in HistoryMark.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -799,6 +800,13 @@ func (x *VaultState) GetErasingAudit() uint64 {
 	return 0
 }
 
+func (x *VaultState) GetReign() uint64 {
+	if x != nil {
+		return x.Reign
+	}
+	return 0
+}
+
 // VaultCommand does one of these things. Those from `shelve` on are the keeper's, and count only in its term, once.
 type VaultCommand struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -806,6 +814,7 @@ type VaultCommand struct {
 	Vault         []byte                 `protobuf:"bytes,2,opt,name=vault,proto3" json:"vault,omitempty"`
 	Term          *VaultTerm             `protobuf:"bytes,3,opt,name=term,proto3" json:"term,omitempty"`
 	Serial        uint64                 `protobuf:"varint,4,opt,name=serial,proto3" json:"serial,omitempty"`
+	Seen          []*HistoryMark         `protobuf:"bytes,15,rep,name=seen,proto3" json:"seen,omitempty"`          // Of the pages that it rests on. A shard that lacks one ends the term.
 	Attach        *string                `protobuf:"bytes,5,opt,name=attach,proto3,oneof" json:"attach,omitempty"` // The place. With no vault, it ends the shard's use of one.
 	Hurry         bool                   `protobuf:"varint,6,opt,name=hurry,proto3" json:"hurry,omitempty"`
 	Audit         *VaultAudit            `protobuf:"bytes,7,opt,name=audit,proto3" json:"audit,omitempty"` // Asks for one.
@@ -876,6 +885,13 @@ func (x *VaultCommand) GetSerial() uint64 {
 		return x.Serial
 	}
 	return 0
+}
+
+func (x *VaultCommand) GetSeen() []*HistoryMark {
+	if x != nil {
+		return x.Seen
+	}
+	return nil
 }
 
 func (x *VaultCommand) GetAttach() string {
@@ -1239,10 +1255,11 @@ type VaultPage struct {
 	Pass     *VaultPass             `protobuf:"bytes,5,opt,name=pass,proto3" json:"pass,omitempty"` // What to say once those are dealt with.
 	Objects  []*VaultObject         `protobuf:"bytes,6,rep,name=objects,proto3" json:"objects,omitempty"`
 	// For one key, whose object is in `objects` if it has one.
-	Retained      bool   `protobuf:"varint,7,opt,name=retained,proto3" json:"retained,omitempty"`
-	Offset        uint32 `protobuf:"varint,8,opt,name=offset,proto3" json:"offset,omitempty"`
-	Length        uint32 `protobuf:"varint,9,opt,name=length,proto3" json:"length,omitempty"`
-	Epoch         uint64 `protobuf:"varint,10,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Retained      bool         `protobuf:"varint,7,opt,name=retained,proto3" json:"retained,omitempty"`
+	Offset        uint32       `protobuf:"varint,8,opt,name=offset,proto3" json:"offset,omitempty"`
+	Length        uint32       `protobuf:"varint,9,opt,name=length,proto3" json:"length,omitempty"`
+	Epoch         uint64       `protobuf:"varint,10,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Mark          *HistoryMark `protobuf:"bytes,11,opt,name=mark,proto3" json:"mark,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1347,6 +1364,13 @@ func (x *VaultPage) GetEpoch() uint64 {
 	return 0
 }
 
+func (x *VaultPage) GetMark() *HistoryMark {
+	if x != nil {
+		return x.Mark
+	}
+	return nil
+}
+
 // KeeperStatus is a block server's part in the vault.
 type KeeperStatus struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1404,7 +1428,7 @@ var File_vault_proto protoreflect.FileDescriptor
 
 const file_vault_proto_rawDesc = "" +
 	"\n" +
-	"\vvault.proto\x12\x05vouch\"7\n" +
+	"\vvault.proto\x12\x05vouch\x1a\rhistory.proto\"7\n" +
 	"\tVaultTerm\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x12\n" +
 	"\x04salt\x18\x02 \x01(\fR\x04salt\"H\n" +
@@ -1439,7 +1463,7 @@ const file_vault_proto_rawDesc = "" +
 	"\bread_all\x18\x02 \x01(\bR\areadAll\x12\x16\n" +
 	"\x06purged\x18\x03 \x03(\x06R\x06purged\x12\x14\n" +
 	"\x05after\x18\x04 \x01(\tR\x05after\x12\x18\n" +
-	"\aobjects\x18\x05 \x01(\x04R\aobjects\"\xb8\x06\n" +
+	"\aobjects\x18\x05 \x01(\x04R\aobjects\"\xce\x06\n" +
 	"\n" +
 	"VaultState\x12\x14\n" +
 	"\x05vault\x18\x01 \x01(\fR\x05vault\x12\x14\n" +
@@ -1472,12 +1496,14 @@ const file_vault_proto_rawDesc = "" +
 	"\x06audits\x18\x19 \x01(\x04R\x06audits\x12\x1d\n" +
 	"\n" +
 	"audited_ns\x18\x1a \x01(\x03R\tauditedNs\x12#\n" +
-	"\rerasing_audit\x18\x1b \x01(\x04R\ferasingAudit\"\xdd\x03\n" +
+	"\rerasing_audit\x18\x1b \x01(\x04R\ferasingAudit\x12\x14\n" +
+	"\x05reign\x18\x1c \x01(\x06R\x05reign\"\x85\x04\n" +
 	"\fVaultCommand\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
 	"\x05vault\x18\x02 \x01(\fR\x05vault\x12$\n" +
 	"\x04term\x18\x03 \x01(\v2\x10.vouch.VaultTermR\x04term\x12\x16\n" +
-	"\x06serial\x18\x04 \x01(\x04R\x06serial\x12\x1b\n" +
+	"\x06serial\x18\x04 \x01(\x04R\x06serial\x12&\n" +
+	"\x04seen\x18\x0f \x03(\v2\x12.vouch.HistoryMarkR\x04seen\x12\x1b\n" +
 	"\x06attach\x18\x05 \x01(\tH\x00R\x06attach\x88\x01\x01\x12\x14\n" +
 	"\x05hurry\x18\x06 \x01(\bR\x05hurry\x12'\n" +
 	"\x05audit\x18\a \x01(\v2\x11.vouch.VaultAuditR\x05audit\x12'\n" +
@@ -1523,7 +1549,7 @@ const file_vault_proto_rawDesc = "" +
 	"\bTO_EMPTY\x10\x05\x12\v\n" +
 	"\aRETIRED\x10\x06\x12\n" +
 	"\n" +
-	"\x06LOCATE\x10\a\"\xca\x02\n" +
+	"\x06LOCATE\x10\a\"\xf2\x02\n" +
 	"\tVaultPage\x12'\n" +
 	"\x05state\x18\x01 \x01(\v2\x11.vouch.VaultStateR\x05state\x12\x15\n" +
 	"\x06now_ns\x18\x02 \x01(\x03R\x05nowNs\x12\x1b\n" +
@@ -1535,7 +1561,8 @@ const file_vault_proto_rawDesc = "" +
 	"\x06offset\x18\b \x01(\rR\x06offset\x12\x16\n" +
 	"\x06length\x18\t \x01(\rR\x06length\x12\x14\n" +
 	"\x05epoch\x18\n" +
-	" \x01(\x04R\x05epoch\">\n" +
+	" \x01(\x04R\x05epoch\x12&\n" +
+	"\x04mark\x18\v \x01(\v2\x12.vouch.HistoryMarkR\x04mark\">\n" +
 	"\fKeeperStatus\x12\x14\n" +
 	"\x05vault\x18\x01 \x01(\fR\x05vault\x12\x18\n" +
 	"\aproblem\x18\x02 \x01(\tR\aproblemB\x15Z\x13vouch/internal/wireb\x06proto3"
@@ -1571,6 +1598,7 @@ var file_vault_proto_goTypes = []any{
 	(*VaultQuery)(nil),    // 13: vouch.VaultQuery
 	(*VaultPage)(nil),     // 14: vouch.VaultPage
 	(*KeeperStatus)(nil),  // 15: vouch.KeeperStatus
+	(*HistoryMark)(nil),   // 16: vouch.HistoryMark
 }
 var file_vault_proto_depIdxs = []int32{
 	1,  // 0: vouch.ObjectID.term:type_name -> vouch.VaultTerm
@@ -1581,28 +1609,30 @@ var file_vault_proto_depIdxs = []int32{
 	7,  // 5: vouch.VaultState.audit:type_name -> vouch.VaultAudit
 	7,  // 6: vouch.VaultState.next_audit:type_name -> vouch.VaultAudit
 	1,  // 7: vouch.VaultCommand.term:type_name -> vouch.VaultTerm
-	7,  // 8: vouch.VaultCommand.audit:type_name -> vouch.VaultAudit
-	2,  // 9: vouch.VaultCommand.damage:type_name -> vouch.ObjectID
-	10, // 10: vouch.VaultCommand.shelve:type_name -> vouch.VaultUpload
-	11, // 11: vouch.VaultCommand.pass:type_name -> vouch.VaultPass
-	12, // 12: vouch.VaultCommand.findings:type_name -> vouch.VaultFindings
-	2,  // 13: vouch.VaultUpload.id:type_name -> vouch.ObjectID
-	4,  // 14: vouch.VaultUpload.records:type_name -> vouch.VaultBlocks
-	2,  // 15: vouch.VaultPass.emptied:type_name -> vouch.ObjectID
-	4,  // 16: vouch.VaultPass.unread:type_name -> vouch.VaultBlocks
-	3,  // 17: vouch.VaultFindings.strays:type_name -> vouch.VaultObject
-	2,  // 18: vouch.VaultFindings.damaged:type_name -> vouch.ObjectID
-	2,  // 19: vouch.VaultFindings.unerased:type_name -> vouch.ObjectID
-	0,  // 20: vouch.VaultQuery.kind:type_name -> vouch.VaultQuery.Kind
-	8,  // 21: vouch.VaultPage.state:type_name -> vouch.VaultState
-	4,  // 22: vouch.VaultPage.blocks:type_name -> vouch.VaultBlocks
-	11, // 23: vouch.VaultPage.pass:type_name -> vouch.VaultPass
-	3,  // 24: vouch.VaultPage.objects:type_name -> vouch.VaultObject
-	25, // [25:25] is the sub-list for method output_type
-	25, // [25:25] is the sub-list for method input_type
-	25, // [25:25] is the sub-list for extension type_name
-	25, // [25:25] is the sub-list for extension extendee
-	0,  // [0:25] is the sub-list for field type_name
+	16, // 8: vouch.VaultCommand.seen:type_name -> vouch.HistoryMark
+	7,  // 9: vouch.VaultCommand.audit:type_name -> vouch.VaultAudit
+	2,  // 10: vouch.VaultCommand.damage:type_name -> vouch.ObjectID
+	10, // 11: vouch.VaultCommand.shelve:type_name -> vouch.VaultUpload
+	11, // 12: vouch.VaultCommand.pass:type_name -> vouch.VaultPass
+	12, // 13: vouch.VaultCommand.findings:type_name -> vouch.VaultFindings
+	2,  // 14: vouch.VaultUpload.id:type_name -> vouch.ObjectID
+	4,  // 15: vouch.VaultUpload.records:type_name -> vouch.VaultBlocks
+	2,  // 16: vouch.VaultPass.emptied:type_name -> vouch.ObjectID
+	4,  // 17: vouch.VaultPass.unread:type_name -> vouch.VaultBlocks
+	3,  // 18: vouch.VaultFindings.strays:type_name -> vouch.VaultObject
+	2,  // 19: vouch.VaultFindings.damaged:type_name -> vouch.ObjectID
+	2,  // 20: vouch.VaultFindings.unerased:type_name -> vouch.ObjectID
+	0,  // 21: vouch.VaultQuery.kind:type_name -> vouch.VaultQuery.Kind
+	8,  // 22: vouch.VaultPage.state:type_name -> vouch.VaultState
+	4,  // 23: vouch.VaultPage.blocks:type_name -> vouch.VaultBlocks
+	11, // 24: vouch.VaultPage.pass:type_name -> vouch.VaultPass
+	3,  // 25: vouch.VaultPage.objects:type_name -> vouch.VaultObject
+	16, // 26: vouch.VaultPage.mark:type_name -> vouch.HistoryMark
+	27, // [27:27] is the sub-list for method output_type
+	27, // [27:27] is the sub-list for method input_type
+	27, // [27:27] is the sub-list for extension type_name
+	27, // [27:27] is the sub-list for extension extendee
+	0,  // [0:27] is the sub-list for field type_name
 }
 
 func init() { file_vault_proto_init() }
@@ -1610,6 +1640,7 @@ func file_vault_proto_init() {
 	if File_vault_proto != nil {
 		return
 	}
+	file_history_proto_init()
 	file_vault_proto_msgTypes[8].OneofWrappers = []any{}
 	file_vault_proto_msgTypes[10].OneofWrappers = []any{}
 	type x struct{}

@@ -24,21 +24,21 @@ const (
 	slowFor  = 30 * time.Second
 )
 
-// Get returns a block's bytes, checked against its hash. If no server has them
+// Get returns a block's bytes, checked against its hash. If no server has them, nor the vault,
 // it returns ErrNotFound, and if some did not answer, ErrUnavailable.
 func (c *Client) Get(ctx context.Context, folder uint64, hash wire.Hash) ([]byte, error) {
 	block, err := c.GetBlock(ctx, folder, hash)
 	return block.Data, err
 }
 
-// GetBlock is Get that also returns the compressed form, if the block is stored so.
+// getStored is GetBlock without the vault.
 //
 // It asks a second server only if the first sends nothing in all the time that the second takes to
 // answer an empty question. If the queue is on this machine's own link, that answer waits in it too.
 //
 // Nothing tells a server whose link is slow from a full link here, except trying another. So one
 // long read of each server is raced at a time, which costs a full link little, and all those of a server that has lost.
-func (c *Client) GetBlock(ctx context.Context, folder uint64, hash wire.Hash) (Block, error) {
+func (c *Client) getStored(ctx context.Context, folder uint64, hash wire.Hash) (Block, error) {
 	peers := c.sources(hash)
 	if len(peers) == 0 {
 		return Block{}, ErrUnavailable

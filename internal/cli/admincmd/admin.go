@@ -33,7 +33,7 @@ func Command() *cobra.Command {
 		group("site", "Name offices, so that a large file enters each once", siteCommands()...),
 		group("link", "List and end the links that people have shared", linkCommands()...),
 		group("lock", "List and break locks on files", lockCommands()...),
-		purgeCommand(), gcCommand(), fsckCommand(), consoleCommand(), webCommand(), signInCommand(), auditCommand(), activityCommand(), authorityCommand(),
+		vaultCommand(), purgeCommand(), gcCommand(), fsckCommand(), consoleCommand(), webCommand(), signInCommand(), auditCommand(), activityCommand(), authorityCommand(),
 	)
 	cmd.AddCommand(backupCommands()...)
 	cmd.AddCommand(adminCommands()...)

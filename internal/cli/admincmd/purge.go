@@ -73,5 +73,8 @@ func describePurge(done cluster.Purged) string {
 	list("Of those, these are known to have had it:", done.Untold)
 	fmt.Fprintln(&text, "Backups from before now may still have it. A restore purges it again.")
 	list("Backups have been made to:", done.Backups)
+	if done.Vault != "" {
+		fmt.Fprintf(&text, "The vault at %s is being rid of it, and gc says if any is left. A store that keeps deleted versions keeps it until they expire.\n", cliutil.Text(done.Vault))
+	}
 	return text.String()
 }

@@ -14,9 +14,10 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// Each defence is taken out of the source in turn, and the simulation has to notice.
+type defence struct{ name, file, code, without string }
+
 func TestRemovingADefenceBreaksAPromise(t *testing.T) {
-	for _, defence := range []struct{ name, file, code, without string }{
+	removeEach(t, "NeverTakes", 4, 400, []defence{
 		{"a delete obeys the stamp", "blocks/pack/store.go", "case e.stamp < floors[i] && ", "case "},
 		{"garbage is found after the floor is raised", "collect/collect.go", "garbage, err = r.Meta.Unreferenced(ctx, shard, garbage)", ""},
 		{"a late delete carries its own floor", "collect/collect.go", "request := &wire.DeleteBlocksRequest{Floor: raised.epoch,",
@@ -29,7 +30,28 @@ func TestRemovingADefenceBreaksAPromise(t *testing.T) {
 		{"a copy stamped since is not handed over", "blocks/repair/settle.go", "append(floors, b.Stamp+1)", "append(floors, 1<<62)"},
 		{"a copy is handed over under one map", "blocks/repair/settle.go", "if agreed && len(b.good)", "if _ = agreed; len(b.good)"},
 		{"an old or empty disk is noticed", "blocks/repair/peers.go", "if !reply.Intact {", "if false {"},
-	} {
+	})
+}
+
+func TestRemovingADefenceOfTheVaultBreaksAPromise(t *testing.T) {
+	removeEach(t, "TheVaultKeeps", 20, 3000, []defence{
+		{"a command counts only in its term", "meta/catalog/apply.go", "case !command.Term.EqualVT(s.Term) || ", "case "},
+		{"a command counts once", "meta/catalog/apply.go", " || command.Serial <= s.Serial:", ":"},
+		{"a command counts only in its history", "meta/catalog/apply.go", "slices.ContainsFunc(command.Seen, c.lacks)", "false"},
+		{"an audit begins with a term", "meta/catalog/catalog.go", "next.Number\n", "next.Number\nif c.State.Audit == nil { c.State.Audit, c.State.NextAudit = next, nil }\n"},
+		{"a record that is dead at once is erased too", "meta/catalog/apply.go", "o.DeadFolders = with(o.DeadFolders, key.Folder)", ""},
+		{"an erasure waits for the deletions", "meta/catalog/apply.go", "s.EraseThrough = s.Retired", ""},
+		{"damage during a walk repeats it", "meta/catalog/apply.go", "c.State.Walk.Again = true", ""},
+		{"an unread block is queued again", "vault/keeper/upload.go", "pass.Unread.Add(key, length)", "_, _ = key, length"},
+		{"an object's number is never used again", "vault/keeper/upload.go", "k.objects += uint64(len(objects))", "defer func() { if advanced { k.objects += uint64(len(objects)) } }()"},
+		{"a recall looks again after storing", "vault/keeper/recall.go", "err != nil || !at.Retained {", "err != nil {"},
+		{"a block that has moved is not lost", "vault/keeper/recall.go", " && len(at.Objects) > 0 && at.Objects[0].Id.EqualVT(id)", " && len(at.Objects) > 0"},
+	})
+}
+
+// removeEach takes each defence out of the source in turn, and the simulation has to notice.
+func removeEach(t *testing.T, simulation string, batch, most int, defences []defence) {
+	for _, defence := range defences {
 		t.Run(defence.name, func(t *testing.T) {
 			t.Parallel()
 			path, err := filepath.Abs(filepath.Join("../..", defence.file))
@@ -46,9 +68,8 @@ func TestRemovingADefenceBreaksAPromise(t *testing.T) {
 			program := filepath.Join(t.TempDir(), "mutant.test")
 			output, err := exec.Command("go", "test", "-c", "-o", program, "-overlay", overlay, "-vet=off").CombinedOutput()
 			require.NoError(t, err, "%s", output)
-			const batch, most = 4, 400
 			for first := 0; first < most; first += batch {
-				output, err := exec.Command(program, "-test.run", "NeverTakes", "-first-seed", fmt.Sprint(first), "-seeds", fmt.Sprint(batch)).CombinedOutput()
+				output, err := exec.Command(program, "-test.run", simulation, "-first-seed", fmt.Sprint(first), "-seeds", fmt.Sprint(batch)).CombinedOutput()
 				if err != nil {
 					require.Contains(t, string(output), broken)
 					t.Logf("noticed within %d seeds", first+batch)

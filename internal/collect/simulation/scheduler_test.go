@@ -17,12 +17,13 @@ const stepTime = 10 * time.Millisecond
 
 // scheduler runs one actor at a time, from one yield to its next.
 type scheduler struct {
-	random  *rand.Rand
-	step    int
-	stormy  bool // Actors get paused, and messages lost.
-	actors  []*actor
-	current *actor
-	trace   hash.Hash64
+	random   *rand.Rand
+	step     int
+	stormy   bool // Actors get paused, and messages lost.
+	mildness int  // The higher, the rarer those are.
+	actors   []*actor
+	current  *actor
+	trace    hash.Hash64
 }
 
 type actor struct {
@@ -86,9 +87,9 @@ func (s *scheduler) sleep(steps int) {
 // long enough for whole collections and commits to pass.
 func (s *scheduler) travel() {
 	switch {
-	case s.stormy && s.oneIn(60):
+	case s.stormy && s.oneIn(60*(1+s.mildness)):
 		s.sleep(1500)
-	case s.stormy && s.oneIn(8):
+	case s.stormy && s.oneIn(8*(1+s.mildness)):
 		s.sleep(100)
 	default:
 		s.sleep(2)
@@ -114,7 +115,7 @@ func (s *scheduler) tick(check func()) {
 func call[Reply any](s *scheduler, serve func() (Reply, error)) (Reply, error) {
 	var reply, none Reply
 	var err error
-	caller, answered, waits := s.current, false, !s.stormy || !s.oneIn(40)
+	caller, answered, waits := s.current, false, !s.stormy || !s.oneIn(40*(1+s.mildness))
 	s.spawn("network", func() {
 		if s.travel(); !waits {
 			s.sleep(1000)

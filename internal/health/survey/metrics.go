@@ -19,6 +19,11 @@ const exportEvery = 5 * time.Second
 
 var problems = prometheus.NewDesc("vouch_problems", "What is wrong in the whole cluster, as `cluster status` counts it. Absent while unknown.", []string{"kind"}, nil)
 
+var (
+	vaultLag   = prometheus.NewDesc("vouch_vault_lag_seconds", "How long the vault has lacked the oldest block that it lacks. Absent with no vault.", nil, nil)
+	vaultBytes = prometheus.NewDesc("vouch_vault_bytes", "The size of its objects.", nil, nil)
+)
+
 // Only the report's folders get a series, so the labels are bounded.
 var (
 	allStored    = prometheus.NewDesc("vouch_stored_bytes", "The distinct blocks of all folders and their history, once each. Absent while unknown.", nil, nil)
@@ -50,7 +55,7 @@ type exporter struct {
 }
 
 func (e *exporter) Describe(to chan<- *prometheus.Desc) {
-	for _, desc := range []*prometheus.Desc{problems, allStored, folderStored, folderQuota} {
+	for _, desc := range []*prometheus.Desc{problems, vaultLag, vaultBytes, allStored, folderStored, folderQuota} {
 		to <- desc
 	}
 }
@@ -62,6 +67,10 @@ func (e *exporter) Collect(to chan<- prometheus.Metric) {
 	}
 	if report.StoredBytes.Exact {
 		to <- prometheus.MustNewConstMetric(allStored, prometheus.GaugeValue, float64(report.StoredBytes.N))
+	}
+	if v := report.Vault; v != nil {
+		to <- prometheus.MustNewConstMetric(vaultLag, prometheus.GaugeValue, v.LagS)
+		to <- prometheus.MustNewConstMetric(vaultBytes, prometheus.GaugeValue, float64(v.Bytes))
 	}
 	taken := map[string]bool{} // A deleted folder may share its name, and two equal labels would fail the whole page.
 	for i, folder := range report.Folders {

@@ -81,6 +81,7 @@ func (s *Surveyor) Facts(ctx context.Context, timeOneIn uint32) (f health.Facts)
 		asking.Go(func() { f.Answers[i] = s.answer(ctx, server, metas, timeOneIn) })
 	}
 	asking.Go(func() { f.Stops = s.Stops(ctx) })
+	asking.Go(func() { f.Vault, f.VaultUnknown = s.vault(ctx) })
 	asking.Go(func() { f.Room.Usage = s.usage(ctx) })
 	if f.FleetErr == nil {
 		f.Fleet, f.FleetErr = briefly(ctx, s.meta.Overview)

@@ -25,8 +25,9 @@ type Result struct {
 	Deferral  *wire.Deferral
 	Brake     *wire.BrakeReply
 	Lock      *wire.LockReply
-	Refusal   error // Of a request for a lock. Nothing changed.
-	newsBytes int   // Of all the revisions.
+	Refusal   error            // Of a request for a lock. Nothing changed.
+	retained  wire.VaultBlocks // Those that its commits have added, if there is a vault.
+	newsBytes int              // Of all the revisions.
 }
 
 // Apply runs one command. It fails only if the state cannot be read.
@@ -41,7 +42,10 @@ func Apply(tx kv.Tx, command *wire.ShardCommand) (_ *Result, err error) {
 	for _, commit := range command.Commits {
 		s.Replies = append(s.Replies, s.commit(commit, command.TimeNs))
 	}
+	queued := s.queueRetained(command.TimeNs)
 	switch {
+	case command.Vault != nil:
+		s.changeVault(command.Vault, command.TimeNs)
 	case command.Lock != nil:
 		s.changeLocks(command.Lock, command.TimeNs)
 	case command.RaiseFloor:
@@ -67,10 +71,12 @@ func Apply(tx kv.Tx, command *wire.ShardCommand) (_ *Result, err error) {
 	case command.Brake != nil:
 		s.voidTicket(command.Brake)
 		s.decideBrake(command.Brake, command.TimeNs)
-	case s.State.Format >= command.Format && command.RunningNs == 0: // Commits leave it as it is.
+	case s.State.Format >= command.Format && command.RunningNs == 0 && !queued: // Commits leave the rest of it as it is.
 		return s.Result, nil
 	}
-	s.State.Format = max(s.State.Format, command.Format)
+	if s.State.Format = max(s.State.Format, command.Format); s.State.Vault != nil {
+		s.State.Vault.Reign = command.Reign
+	}
 	kv.Save(tx, kv.Table(shardTag), s.State)
 	return s.Result, nil
 }

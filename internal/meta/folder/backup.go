@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"iter"
 
+	"vouch/internal/meta/catalog"
 	"vouch/internal/meta/formats"
 	"vouch/internal/meta/kv"
 	"vouch/internal/meta/pages"
@@ -36,13 +37,16 @@ func Restored(entries iter.Seq[pages.Entry], restore *wire.Restore) iter.Seq[pag
 			state := shardState(stored)
 			state.Format, state.Epoch, passed = max(state.Format, formats.Forks), RestoredEpoch(restore), true
 			state.Era, state.Fork = 0, restore.Number // Its log is a new one.
+			if state.Vault != nil {                   // It has moved on since, and may be a living cluster's.
+				state.Vault = catalog.Detached(state.Vault)
+			}
 			kv.Save(stored, key, state)
 			return yield(pages.Entry{Key: key, Value: kv.Get(stored, key)})
 		}
 		for e := range withoutLocks(entries) {
 			if order := bytes.Compare(e.Key, key); order == 0 {
 				stored.Set(e.Key, e.Value)
-			} else if order > 0 && !passed && !pass() || !yield(e) {
+			} else if order > 0 && !passed && !pass() || e.Key[0] != catalog.Tag && !yield(e) {
 				return
 			}
 		}

@@ -16,22 +16,26 @@ import (
 // keysPerPage bounds the pages of retained and released blocks.
 const keysPerPage = 4096
 
-// block is stored as two varints. The second is left out until the block is in its folder's usage.
-type block struct{ references, length uint64 }
+// block is stored as two varints, and its location in the vault. Its length is zero or left out until it is in its folder's usage.
+type block struct {
+	references, length uint64
+	location           []byte
+}
 
 func (b block) encode() []byte {
 	value := binary.AppendUvarint(make([]byte, 0, 8), b.references)
-	if b.length != 0 {
+	if b.length != 0 || len(b.location) != 0 {
 		value = binary.AppendUvarint(value, b.length)
 	}
-	return value
+	return append(value, b.location...)
 }
 
-func (v view) block(hash wire.Hash) block {
-	value := kv.Get(v, v.blockKey(hash))
+func (v view) block(hash wire.Hash) block { return decodeBlock(kv.Get(v, v.blockKey(hash))) }
+
+func decodeBlock(value []byte) block {
 	references, n := binary.Uvarint(value)
-	length, _ := binary.Uvarint(value[n:])
-	return block{references, length}
+	length, m := binary.Uvarint(value[n:])
+	return block{references, length, value[n+m:]}
 }
 
 func (v view) references(hash wire.Hash) uint64 { return v.block(hash).references }

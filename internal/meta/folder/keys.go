@@ -16,7 +16,7 @@
 //	m folder file              a living file whose newest revision is doubted
 //	N folder                   how much of the log has been searched for those of earlier formats
 //	o folder id                Memo, for an op or a revision
-//	b folder hash              how many runs of retained revisions name the block, and its length
+//	b folder hash              how many runs of retained revisions name the block, its length, and its location in the vault
 //	u folder hash              Upload: a block admitted ahead of its commit
 //	K folder device            Brake
 //	B folder device            a device that is stopped
@@ -32,6 +32,7 @@
 //	q period folder [id]       a log, a memo or a g key that expiry has to visit
 //	d time                     a period known to have begun before that time, and the running clock then
 //	r position                 blocks whose last reference expired
+//	V …                        the vault's rows, as package catalog lists them
 package folder
 
 import (

@@ -55,6 +55,7 @@ func (s shard) purge(command *wire.PurgeCommand, timeNs int64) {
 		return
 	}
 	kv.Save(s.tx, v.purgeKey(purge.File), purge)
+	s.catalog().Purged(v.id)
 	if state.Usage.Purges++; head.GetPurge() == nil {
 		// Devices are told even of a file that has expired or that a restore has lost, since a quarantine may have it.
 		last := cmp.Or(head, &wire.Revision{Place: &wire.Place{Directory: wire.RootDirectory, Name: []byte("purged")}, Kind: wire.Kind_FILE})

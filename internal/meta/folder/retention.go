@@ -190,6 +190,7 @@ func (e *expiry) drop(v view, usage *wire.Usage, old, next *wire.Revision) {
 			kv.Fail("folder %x has lost its count of block %s", v.id, hash)
 		case 1:
 			e.tx.Delete(v.blockKey(hash))
+			e.catalog().Release(v.id, b.location)
 			e.released = wire.BlockKey{Folder: v.id, Hash: hash}.Append(e.released)
 			if usage != nil {
 				usage.StoredBytes -= b.length

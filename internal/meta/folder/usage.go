@@ -49,6 +49,7 @@ func (w *writer) retain(previous, next *wire.Revision) {
 			b.length = lengthIn(next.Content, hash)
 			usage.StoredBytes += b.length
 			w.endUpload(usage, hash)
+			w.result.noteRetained(wire.BlockKey{Folder: w.id, Hash: hash}, b.length)
 		}
 		recalls = recalls || b.references > 1 && (previous != nil || next.Origin != nil)
 		w.tx.Set(w.blockKey(hash), b.encode())

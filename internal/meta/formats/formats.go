@@ -62,6 +62,7 @@ const (
 	CrowdedXattrs = 7 // Extended attributes that cannot be merged mark their revision.
 
 	Departures = 8 // The names that files have left are listed.
+	Vault      = 8 // Blocks are queued for a vault, and located in it.
 	DoubtLists = 8 // A folder lists its doubted files.
 )
 

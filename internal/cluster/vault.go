@@ -1,0 +1,271 @@
+package cluster
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"vouch/internal/clock"
+	"vouch/internal/health"
+	"vouch/internal/meta/metaclient"
+	"vouch/internal/rpc"
+	"vouch/internal/vault"
+	"vouch/internal/vault/bucket"
+	"vouch/internal/wire"
+)
+
+// ErrNoVault means that no shard has one.
+var ErrNoVault = errors.New("the cluster has no vault: see 'vouch admin vault init --help'")
+
+// InitVault has the cluster keep its blocks at an address, under the key in keyPath. It makes that
+// key if there is none, and writes the address into it. It may be repeated.
+func (a *Admin) InitVault(ctx context.Context, at bucket.Address, keyPath string) error {
+	key, err := vault.LoadKey(keyPath)
+	if errors.Is(err, fs.ErrNotExist) {
+		key, err = vault.NewKey(at), nil
+	}
+	if err != nil {
+		return err
+	}
+	key.Address = at
+	v, err := vault.Open(key)
+	if err != nil {
+		return err
+	}
+	shards, err := a.Meta.VaultStates(ctx)
+	if err != nil {
+		return needsUpgrade(err)
+	}
+	for _, shard := range shards {
+		if s := shard.State; s.Attached() && !bytes.Equal(s.Vault, v.ID()) {
+			return fmt.Errorf("the cluster has a vault at %s, and %s is not its key. Give that key, or first run 'vouch admin vault off'", s.Place, keyPath)
+		}
+	}
+	if !bucket.IsS3(at.Place) {
+		if within, err := filepath.Abs(keyPath); err == nil && strings.HasPrefix(within, at.Place+"/") {
+			return errors.New("the key must be kept outside the vault")
+		} else if err := os.MkdirAll(at.Place, 0o700); err != nil {
+			return err
+		}
+	}
+	if err := bucket.Try(ctx, v.Bucket); err != nil {
+		return fmt.Errorf("%s cannot be a vault: %w", at.Place, err)
+	}
+	self := vault.Owner{Cluster: a.Dialer.Credentials.Cluster(), Restore: a.Meta.Map().GetRestore().GetNumber()}
+	if err = v.Check(ctx, self); errors.Is(err, vault.ErrKey) {
+		return fmt.Errorf("there is a vault at %s already, and %s is not its key", at.Place, keyPath)
+	} else if err != nil && !errors.Is(err, vault.ErrEmpty) && !errors.Is(err, vault.ErrDamaged) {
+		return err
+	}
+	unclaimed := err != nil
+	if err := key.Save(keyPath); err != nil { // Before anything is sealed with it.
+		return err
+	}
+	if unclaimed {
+		if err := v.Claim(ctx, self); err != nil {
+			return err
+		}
+	}
+	return a.audited(ctx, fmt.Sprintf("keep a vault at %q", at.Place), func() (string, error) {
+		if _, err := a.tellVault(ctx, &wire.VaultCommand{Vault: v.ID(), Attach: &at.Place}); err != nil || !shards[0].State.Attached() {
+			return "", err
+		}
+		_, err := a.tellVault(ctx, &wire.VaultCommand{Vault: v.ID(), Audit: &wire.VaultAudit{}}) // Its objects may not have come with it.
+		return "", err
+	})
+}
+
+func needsUpgrade(err error) error {
+	if rpc.CodeOf(err) == rpc.Invalid {
+		return fmt.Errorf("a vault needs every metadata server upgraded: %w", err)
+	}
+	return err
+}
+
+// EndVault has the cluster forget its vault, whose objects stay.
+func (a *Admin) EndVault(ctx context.Context) error {
+	return a.audited(ctx, "stop keeping a vault", func() (string, error) {
+		_, err := a.tellVault(ctx, &wire.VaultCommand{Attach: new("")})
+		return "", err
+	})
+}
+
+// tellVault gives every shard a command, and returns the states that followed.
+func (a *Admin) tellVault(ctx context.Context, command *wire.VaultCommand) ([]*wire.VaultState, error) {
+	m, err := a.Meta.FetchMap(ctx)
+	if err != nil {
+		return nil, err
+	}
+	shards := metaclient.Shards(m)
+	states := make([]*wire.VaultState, len(shards))
+	var calls errgroup.Group
+	for i, shard := range shards {
+		calls.Go(func() (err error) {
+			own := command.CloneVT()
+			own.Shard = shard
+			states[i], err = a.Meta.ChangeVault(ctx, own)
+			return err
+		})
+	}
+	return states, needsUpgrade(calls.Wait())
+}
+
+// vaultShards returns each shard's state, and one that has the vault.
+func (a *Admin) vaultShards(ctx context.Context) ([]*wire.VaultPage, *wire.VaultState, error) {
+	shards, err := a.Meta.VaultStates(ctx)
+	if err != nil && rpc.CodeOf(err) != rpc.Invalid { // A server that lacks the call has none.
+		return nil, nil, err
+	}
+	if at := slices.IndexFunc(shards, func(p *wire.VaultPage) bool { return p.State.Attached() }); at >= 0 {
+		return shards, shards[at].State, nil
+	}
+	return nil, nil, ErrNoVault
+}
+
+// VaultStatus asks the shards and the block servers.
+func (a *Admin) VaultStatus(ctx context.Context) (*health.Vault, error) {
+	shards, _, err := a.vaultShards(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return health.SumVault(shards, a.Survey.BlockServers(ctx)), nil
+}
+
+// VaultPlace is empty if there is no vault.
+func (a *Admin) VaultPlace(ctx context.Context) (string, error) {
+	_, state, err := a.vaultShards(ctx)
+	if errors.Is(err, ErrNoVault) {
+		err = nil
+	}
+	return state.GetPlace(), err
+}
+
+// RotateVaultKey adds a secret to the key in keyPath, if that is the cluster's.
+func (a *Admin) RotateVaultKey(ctx context.Context, keyPath string) error {
+	key, err := vault.LoadKey(keyPath)
+	if err != nil {
+		return err
+	}
+	v, err := vault.Open(key)
+	if err != nil {
+		return err
+	}
+	if _, state, err := a.vaultShards(ctx); err != nil {
+		return err
+	} else if !bytes.Equal(state.Vault, v.ID()) {
+		return fmt.Errorf("%s is not the key of the vault at %s", keyPath, state.Place)
+	}
+	return a.audited(ctx, "rotate the vault's key", func() (string, error) {
+		key.Rotate()
+		return "", key.Save(keyPath)
+	})
+}
+
+// vaultPatience outlasts a keeper's death and its replacement, and the slowest page.
+const vaultPatience = 5 * time.Minute
+
+// FlushVault returns once the keepers have dealt with all that was acknowledged before the call.
+func (a *Admin) FlushVault(ctx context.Context) error {
+	return a.askVault(ctx, &wire.VaultCommand{Hurry: true}, func(asked, now *wire.VaultState) bool {
+		return now.Passed >= asked.Hurried && now.Walk == nil
+	})
+}
+
+// VerifyVault has the keepers read every object, and upload again what was in the damaged ones.
+// It returns the names of the first of those that are left.
+func (a *Admin) VerifyVault(ctx context.Context) (damaged []string, _ error) {
+	if err := a.askVault(ctx, &wire.VaultCommand{Audit: &wire.VaultAudit{ReadAll: true}}, func(asked, now *wire.VaultState) bool {
+		return now.Audits >= asked.NextAudit.GetNumber()
+	}); err != nil {
+		return nil, err
+	} else if err := a.FlushVault(ctx); err != nil {
+		return nil, err
+	}
+	const most = 100
+	for _, shard := range metaclient.Shards(a.Meta.Map()) {
+		for q := (&wire.VaultQuery{Shard: shard, Kind: wire.VaultQuery_OBJECTS}); len(damaged) < most; {
+			page, err := a.Meta.QueryVault(ctx, q)
+			if err != nil {
+				return nil, err
+			} else if page.State.GetDamaged() == 0 || len(page.Objects) == 0 {
+				break
+			}
+			for _, o := range page.Objects {
+				if q.After = o.Id.Name(); o.Damaged && o.LiveBytes > 0 && len(damaged) < most {
+					damaged = append(damaged, vault.ObjectName(shard, o.Id))
+				}
+			}
+		}
+	}
+	return damaged, nil
+}
+
+// AwaitVaultErasure returns the vault's place if it may still have a purged file's bytes.
+func (a *Admin) AwaitVaultErasure(ctx context.Context) (left string) {
+	ctx, cancel := context.WithTimeout(ctx, 30*time.Second)
+	defer cancel()
+	shards, state, err := a.vaultShards(ctx)
+	if err != nil {
+		return ""
+	}
+	if a.awaitVault(ctx, func(i int, now *wire.VaultState) bool { return now.Erased() || shards[i].State.Erased() }) != nil {
+		return state.Place
+	}
+	return ""
+}
+
+func (a *Admin) askVault(ctx context.Context, command *wire.VaultCommand, done func(asked, now *wire.VaultState) bool) error {
+	_, state, err := a.vaultShards(ctx)
+	if err != nil {
+		return err
+	}
+	command.Vault = state.Vault
+	asked, err := a.tellVault(ctx, command)
+	if err != nil {
+		return err
+	}
+	return a.awaitVault(ctx, func(i int, now *wire.VaultState) bool { return done(asked[i], now) })
+}
+
+// awaitVault gives up once the keepers of the shards that are not done have done nothing for too long, or for a short time and say why.
+func (a *Admin) awaitVault(ctx context.Context, done func(i int, now *wire.VaultState) bool) error {
+	const pause, explained = 100 * time.Millisecond, 15 * time.Second
+	var last string
+	finished := map[int]bool{}
+	for moved := time.Now(); ; {
+		shards, _, err := a.vaultShards(ctx)
+		if err != nil {
+			return err
+		}
+		var progress string
+		for i, shard := range shards {
+			s := shard.State
+			if finished[i] = finished[i] || !s.Attached() || done(i, s); !finished[i] {
+				progress += fmt.Sprintln(min(s.Passed, s.Hurried), s.Deleted, s.Audits, s.Audit.GetAfter(), string(s.Walk.GetAfter()))
+			}
+		}
+		if progress == "" {
+			return nil
+		} else if progress != last {
+			last, moved = progress, time.Now()
+		}
+		still := time.Since(moved)
+		if still > explained {
+			if problems := health.SumVault(shards, a.Survey.BlockServers(ctx)).Problems; len(problems) > 0 || still > vaultPatience {
+				return errors.New(strings.Join(append([]string{"the vault's keepers are making no progress"}, problems...), ". "))
+			}
+		}
+		if !clock.Sleep(ctx, pause+still/10) {
+			return ctx.Err()
+		}
+	}
+}

@@ -1,0 +1,467 @@
+//go:build !race
+
+package simulation
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"vouch/internal/blocks/blockclient"
+	"vouch/internal/blocks/pack"
+	"vouch/internal/meta/folder"
+	"vouch/internal/meta/formats"
+	"vouch/internal/meta/history"
+	"vouch/internal/meta/kv"
+	"vouch/internal/vault"
+	"vouch/internal/vault/bucket"
+	"vouch/internal/vault/bucket/buckettest"
+	"vouch/internal/vault/keeper"
+	"vouch/internal/wire"
+)
+
+// The vault's world has the real keepers, objects and shard. Its block servers are one map, from which garbage goes at once.
+
+const vaultStormSteps = 12_000
+
+// shardCopy is a shard, and what the checker knows of its history. It can be copied, and gone back to.
+type shardCopy struct {
+	keys   *kv.Memory
+	reign  uint64
+	index  uint64
+	heads  map[uint64]*wire.Revision  // By file.
+	had    map[uint64][]wire.BlockKey // Each file's own blocks, retained or not.
+	purged map[wire.BlockKey]int      // And in which step.
+}
+
+func (s shardCopy) clone() shardCopy {
+	s.keys, s.heads, s.had, s.purged = s.keys.Clone(), maps.Clone(s.heads), maps.Clone(s.had), maps.Clone(s.purged)
+	return s
+}
+
+type vaultWorld struct {
+	*scheduler
+	shardCopy
+	t       *testing.T
+	ctx     context.Context
+	key     *vault.Key
+	vault   *vault.Vault // Reaches the bucket at once, for the checker.
+	bucket  *buckettest.Memory
+	content map[wire.BlockKey][]byte
+	lost    map[wire.BlockKey]bool // By every server.
+	away    bool                   // The bucket is an empty mount point.
+	days    int
+
+	landed              map[string]int  // The step in which each object did.
+	doomed              map[string]bool // Some delete has been sent for it.
+	spoilt              map[string]bool
+	held                map[string][]wire.BlockKey
+	wentBack, flickered bool
+	changed             bool
+	seen                struct{ shelved, fenced, deleted, purges, erased, recalled, spoilt int }
+}
+
+func (w *vaultWorld) must(err error) { require.NoError(w.t, err) }
+
+func (w *vaultWorld) breaks(format string, args ...any) {
+	w.t.Fatalf("%s at step %d: %s", broken, w.step, fmt.Sprintf(format, args...))
+}
+
+// time runs ten times as fast as the scheduler's.
+func (w *vaultWorld) time() int64 {
+	return w.now().Add(time.Duration(w.step)*9*stepTime + time.Duration(w.days)*24*time.Hour).UnixNano()
+}
+
+func (w *vaultWorld) apply(command *wire.ShardCommand) *folder.Result {
+	command = command.CloneVT()
+	command.Format, command.TimeNs, command.Reign = formats.Shard, w.time(), w.reign
+	w.index, w.changed = w.index+1, true
+	history.Note(w.keys, w.reign, w.index)
+	for {
+		result, err := folder.Apply(w.keys, command)
+		if err != nil {
+			w.breaks("%v", err)
+		} else if !result.More {
+			return result
+		}
+	}
+}
+
+func (w *vaultWorld) query(q *wire.VaultQuery) *wire.VaultPage {
+	page, err := folder.QueryVault(w.keys, q)
+	if err != nil {
+		w.breaks("%v", err)
+	}
+	page.NowNs = w.time()
+	return page
+}
+
+func (w *vaultWorld) state() *wire.VaultState { return w.query(&wire.VaultQuery{}).State }
+
+func (w *vaultWorld) locate(key wire.BlockKey) *wire.VaultPage {
+	return w.query(&wire.VaultQuery{Kind: wire.VaultQuery_LOCATE, Keys: key.Append(nil)})
+}
+
+func (w *vaultWorld) retained() []wire.BlockKey {
+	page, err := folder.Retained(w.keys, wire.BlockKey{})
+	w.must(err)
+	return wire.SplitKeys(page.Keys)
+}
+
+func (w *vaultWorld) QueryVault(_ context.Context, q *wire.VaultQuery) (*wire.VaultPage, error) {
+	q = q.CloneVT()
+	return call(w.scheduler, func() (*wire.VaultPage, error) { return w.query(q), nil })
+}
+
+// ChangeVault sometimes delivers a second copy, much later, as a client that retries does.
+func (w *vaultWorld) ChangeVault(_ context.Context, command *wire.VaultCommand) (*wire.VaultState, error) {
+	command = command.CloneVT()
+	serve := func() *wire.VaultState {
+		state := w.apply(&wire.ShardCommand{Vault: command}).State.Vault
+		w.seen.shelved += len(command.Shelve)
+		return state
+	}
+	if w.stormy && w.oneIn(8) {
+		w.spawn("network", func() {
+			w.sleep(1500)
+			serve()
+		})
+	}
+	return call(w.scheduler, func() (*wire.VaultState, error) { return serve(), nil })
+}
+
+func (w *vaultWorld) GetBlock(_ context.Context, folder uint64, hash wire.Hash) (blockclient.Block, error) {
+	key := wire.BlockKey{Folder: folder, Hash: hash}
+	return call(w.scheduler, func() (blockclient.Block, error) {
+		if w.lost[key] || !w.locate(key).Retained && w.oneIn(2) {
+			return blockclient.Block{}, blockclient.ErrNotFound
+		}
+		return blockclient.Block{Hash: hash, Data: w.content[key]}, nil
+	})
+}
+
+// bucketNetwork reaches the bucket.
+type bucketNetwork struct{ *vaultWorld }
+
+var errAway = errors.New("the mount point is read-only")
+
+func (n bucketNetwork) Put(_ context.Context, name string, data []byte) error {
+	data = slices.Clone(data)
+	_, err := call(n.scheduler, func() (any, error) {
+		if n.away {
+			return nil, errAway
+		} else if _, used := n.landed[name]; used {
+			n.breaks("the name %s is used twice", name)
+		}
+		n.landed[name], n.changed = n.step, true
+		n.must(n.bucket.Put(n.ctx, name, data))
+		n.must(n.vault.Read(n.ctx, shardID, wire.ParseObjectID(strings.TrimPrefix(name, "blocks/1/")), uint32(len(data)), func(key wire.BlockKey, _ []byte) {
+			n.held[name] = append(n.held[name], key)
+		}))
+		return nil, nil
+	})
+	return err
+}
+
+func (n bucketNetwork) shown() bucket.Bucket {
+	if n.away {
+		return buckettest.NewMemory()
+	}
+	return n.bucket
+}
+
+func (n bucketNetwork) Get(_ context.Context, name string, offset, length int64) ([]byte, error) {
+	if n.stormy && n.current.owner == "reader" && n.oneIn(2) { // Long enough for its block to move.
+		n.sleep(3000)
+	}
+	return call(n.scheduler, func() ([]byte, error) { return n.shown().Get(n.ctx, name, offset, length) })
+}
+
+func (n bucketNetwork) List(_ context.Context, dir, after string, limit int) ([]bucket.Object, error) {
+	return call(n.scheduler, func() ([]bucket.Object, error) { return n.shown().List(n.ctx, dir, after, limit) })
+}
+
+func (n bucketNetwork) Delete(_ context.Context, name string) error {
+	n.doomed[name], n.changed = true, true
+	_, err := call(n.scheduler, func() (any, error) {
+		if n.away {
+			return nil, errAway
+		}
+		n.seen.deleted++
+		return nil, n.bucket.Delete(n.ctx, name)
+	})
+	return err
+}
+
+func (w *vaultWorld) config() keeper.Config {
+	v, err := vault.Open(w.key)
+	w.must(err)
+	v.Bucket = bucketNetwork{w}
+	return keeper.Config{Vault: v, Owner: func() vault.Owner { return vault.Owner{} }, Shards: w, Blocks: w, Page: uint32(2 + w.random.IntN(8))}
+}
+
+// keep runs a keeper. All but the first only think now and then that the shard is theirs.
+func (w *vaultWorld) keep(n int) {
+	w.spawn(fmt.Sprint("keeper", n), func() {
+		for k := (&keeper.Keeper{Config: w.config(), Shard: shardID}); n == 0 || w.stormy; {
+			more, err := k.Step(w.ctx)
+			if errors.Is(err, keeper.ErrFenced) {
+				w.seen.fenced++
+			}
+			if n > 0 && w.oneIn(3) {
+				w.sleep(3000)
+			} else if !more {
+				w.sleep(20)
+			}
+		}
+	})
+}
+
+// save writes a file. Familiar blocks keep being dropped and saved again. A file's own go only with it.
+func (w *vaultWorld) save(file uint64) {
+	id := wire.FolderID(shardID, uint32(1+file%2))
+	op := &wire.Op{Id: binary.BigEndian.AppendUint64(make([]byte, 8), w.random.Uint64()), File: file, Place: &wire.Place{Directory: wire.RootDirectory, Name: fmt.Append(nil, file)}}
+	if head := w.heads[file]; head != nil {
+		op.Verb, op.Parent = wire.Op_WRITE, head.Id
+	}
+	own, data := w.oneIn(2), fmt.Append(nil, "familiar ", w.random.IntN(6))
+	if own {
+		data = fmt.Append(nil, "own ", w.random.Uint64())
+	}
+	key := wire.BlockKey{Folder: id, Hash: wire.Sum(data)}
+	if w.content[key], op.Content = data, (&wire.Content{Size: uint64(len(data)), Hashes: key.Hash[:]}); own {
+		w.had[file] = append(slices.Clip(w.had[file]), key)
+	}
+	delete(w.lost, key)
+	for _, commit := range w.apply(&wire.ShardCommand{Commits: []*wire.ShardCommit{{Folder: id, Device: "editor", Ops: []*wire.Op{op}, Epoch: 1 << 62}}}).Commits {
+		w.heads[file] = commit.Revisions[0]
+	}
+}
+
+func (w *vaultWorld) purge(file uint64) {
+	w.apply(&wire.ShardCommand{Purge: &wire.PurgeCommand{Folder: wire.FolderID(shardID, uint32(1+file%2)), Purge: &wire.Purge{File: file}}})
+	for _, key := range w.had[file] {
+		w.purged[key] = w.step
+	}
+	delete(w.heads, file)
+	w.seen.purges++
+}
+
+// recall reads a block as if the servers had lost it. Meanwhile a purge may come, and a collection that finds no copy to erase.
+func (w *vaultWorld) recall(key wire.BlockKey) {
+	usage := func() *wire.Usage {
+		reply, err := folder.Usage(w.keys, &wire.UsageRequest{Folders: []uint64{key.Folder}})
+		w.must(err)
+		return reply.Folders[0].Usage
+	}
+	reign, before, purgesAtStore := w.reign, w.locate(key), uint64(0)
+	block, err := w.config().Recall(w.ctx, key, func(pack.Block) {
+		if w.stormy && w.oneIn(3) {
+			w.sleep(1500)
+		}
+		if _, purged := w.purged[key]; purged {
+			purgesAtStore = usage().Purges
+		}
+	})
+	now := w.locate(key)
+	switch {
+	case err == nil && string(block.Data) != string(w.content[key]):
+		w.breaks("a recall gave the wrong bytes")
+	case reign != w.reign:
+	case err == nil && purgesAtStore != 0 && usage().Purges == purgesAtStore:
+		w.breaks("a recall has put a purged block back on a server, and no collection is due")
+	case err == nil:
+		w.seen.recalled++
+	case errors.Is(err, keeper.ErrNoCopy) && w.content[key][0] == 'o' && len(before.Objects) > 0 && now.Retained && len(w.spoilt) == 0 && !w.wentBack && !w.flickered:
+		w.breaks("a block that the vault has was taken for lost")
+	}
+}
+
+func (w *vaultWorld) objects() []bucket.Object {
+	listed, err := w.vault.Objects(w.ctx, shardID, "", 1<<20)
+	w.must(err)
+	return listed
+}
+
+func (w *vaultWorld) spoil() {
+	listed := w.objects()
+	if len(listed) == 0 {
+		return
+	}
+	pick := func() string {
+		return vault.ObjectName(shardID, wire.ParseObjectID(listed[w.random.IntN(len(listed))].Name))
+	}
+	name := pick()
+	w.spoilt[name] = true
+	w.seen.spoilt++
+	switch raw := w.bucket.Bytes(name); w.random.IntN(4) {
+	case 0:
+		w.must(w.bucket.Delete(w.ctx, name))
+	case 1:
+		w.must(w.bucket.Put(w.ctx, name, raw[:len(raw)/2]))
+	case 2:
+		w.must(w.bucket.Put(w.ctx, name, w.bucket.Bytes(pick())))
+	default:
+		w.must(w.bucket.Put(w.ctx, name, append(raw, 1)[1:]))
+	}
+}
+
+// checkSafety counts a delete as done once it is sent. A shard that has gone back may name what was deleted since.
+func (w *vaultWorld) checkSafety() {
+	if !w.changed {
+		return
+	}
+	w.changed = false
+	for _, key := range w.retained() {
+		for _, o := range w.locate(key).Objects {
+			name := vault.ObjectName(shardID, o.Id)
+			if _, landed := w.landed[name]; !landed || w.doomed[name] && !w.wentBack {
+				w.breaks("retained block %s is located in %s, which is not there or is being deleted", key, name)
+			}
+		}
+	}
+	if len(w.purged) > 0 && w.state().Erased() && !w.wentBack {
+		w.checkErased(true)
+	}
+}
+
+// checkErased may excuse a stray that landed after the purge, which only the next audit can find.
+func (w *vaultWorld) checkErased(butStrays bool) {
+	w.seen.erased++
+	rows := w.query(&wire.VaultQuery{Kind: wire.VaultQuery_OBJECTS}).Objects
+	for _, found := range w.objects() {
+		id := wire.ParseObjectID(found.Name)
+		name, stray := vault.ObjectName(shardID, id), !slices.ContainsFunc(rows, func(o *wire.VaultObject) bool { return o.Id.EqualVT(id) })
+		for _, key := range w.held[name] {
+			if step, purged := w.purged[key]; purged && (!butStrays || !stray || w.landed[name] < step) {
+				w.breaks("the vault is said to be rid of purged files, and %s has one", name)
+			}
+		}
+	}
+}
+
+func (w *vaultWorld) storm(goesBack, spoils bool) {
+	w.stormy, w.mildness = true, []int{0, 3, 10}[w.random.IntN(3)]
+	files, earlier := []uint64{10, 11, 12, 13, 14, 15}, w.clone()
+	rivals := w.random.IntN(3)
+	for n := range 1 + rivals {
+		w.keep(n)
+	}
+	for next := uint64(100); w.step < vaultStormSteps; w.tick(w.checkSafety) {
+		switch i := w.random.IntN(len(files)); {
+		case w.oneIn(60):
+			w.save(files[i])
+		case w.oneIn(400):
+			folder := wire.FolderID(shardID, uint32(1+i%2))
+			w.apply(&wire.ShardCommand{Usage: &wire.UsageCommand{Folder: folder, DropThrough: 1 << 60}})
+		case w.oneIn(1500):
+			w.purge(files[i])
+			files[i], next = next, next+1
+		case w.oneIn(100):
+			if retained := w.retained(); len(retained) > 0 {
+				key := retained[w.random.IntN(len(retained))]
+				w.spawn("reader", func() { w.recall(key) })
+			}
+		case w.oneIn(1400):
+			if retained := w.retained(); len(retained) > 0 {
+				w.lost[retained[w.random.IntN(len(retained))]] = true
+			}
+		case w.oneIn(1300):
+			w.kill(func(owner string) bool { return owner == fmt.Sprint("keeper", i%(1+rivals)) })
+			w.keep(i % (1 + rivals))
+		case w.oneIn(4000):
+			w.days++
+		case w.away && w.oneIn(100), w.oneIn(3500):
+			w.away, w.flickered = !w.away, true
+		case spoils && w.oneIn(800):
+			w.spoil()
+		case goesBack && w.oneIn(150):
+			earlier = w.clone()
+		case goesBack && w.oneIn(700):
+			w.shardCopy, w.wentBack = earlier.clone(), true
+			w.reign = w.random.Uint64()
+		}
+	}
+	w.stormy, w.away = false, false
+	clear(w.lost) // Devices supply them.
+}
+
+func (w *vaultWorld) await(what string, done func() bool) {
+	for limit := w.step + 10*calmSteps; !done(); w.tick(w.checkSafety) {
+		if w.step > limit {
+			w.breaks("%s: %v", what, w.state())
+		}
+	}
+}
+
+// calm ends with the vault holding every retained block, and little else.
+func (w *vaultWorld) calm() {
+	w.await("late requests go on", func() bool { return w.step > vaultStormSteps+5000 && len(w.actors) == 1 })
+	ask := &wire.VaultCommand{Vault: w.vault.ID(), Audit: &wire.VaultAudit{ReadAll: len(w.spoilt) > 0}}
+	audit := w.apply(&wire.ShardCommand{Vault: ask}).State.Vault.NextAudit.Number
+	w.await("the keeper never finishes", func() bool {
+		page := w.query(&wire.VaultQuery{})
+		s := page.State
+		return page.Lag() == 0 && s.Audits >= audit && s.Erased() && s.ToEmpty+s.Damaged+s.Unread+s.QueuedBytes+s.RetiredBytes == 0
+	})
+	live := uint64(0)
+	for _, key := range w.retained() {
+		at := w.locate(key)
+		if len(at.Objects) == 0 {
+			w.breaks("retained block %s never reaches the vault", key)
+		} else if _, _, err := w.vault.Block(w.ctx, at.Objects[0].Id, key, at.Offset, at.Length); err != nil {
+			w.breaks("retained block %s cannot be read: %v", key, err)
+		}
+		live += uint64(at.Length)
+	}
+	w.checkErased(false)
+	var stored, records uint64
+	for _, found := range w.objects() {
+		stored += uint64(found.Size)
+	}
+	for _, o := range w.query(&wire.VaultQuery{Kind: wire.VaultQuery_OBJECTS}).Objects {
+		records += uint64(o.RecordBytes)
+	}
+	if s := w.state(); stored != s.Bytes || uint64(len(w.objects())) != s.Objects || records > 2*live {
+		w.breaks("the vault has %d bytes, %d of them live, and the shard says %v", stored, live, s)
+	}
+}
+
+func simulateVault(t *testing.T, seed uint64) *vaultWorld {
+	w := &vaultWorld{
+		scheduler: newScheduler(seed), t: t, ctx: t.Context(), key: vault.NewKey(bucket.Address{Place: "/"}), bucket: buckettest.NewMemory(),
+		shardCopy: shardCopy{keys: kv.NewMemory(), reign: 1, heads: map[uint64]*wire.Revision{}, had: map[uint64][]wire.BlockKey{}, purged: map[wire.BlockKey]int{}},
+		content:   map[wire.BlockKey][]byte{}, lost: map[wire.BlockKey]bool{}, held: map[string][]wire.BlockKey{},
+		landed: map[string]int{}, doomed: map[string]bool{}, spoilt: map[string]bool{},
+	}
+	t.Cleanup(func() { w.kill(func(string) bool { return true }) })
+	w.vault = w.config().Vault
+	w.vault.Bucket = w.bucket
+	w.must(w.vault.Claim(w.ctx, vault.Owner{}))
+	for file := range uint64(w.random.IntN(6)) { // From before the vault.
+		w.save(10 + file)
+	}
+	w.apply(&wire.ShardCommand{Vault: &wire.VaultCommand{Vault: w.vault.ID(), Attach: new("")}})
+	w.storm(seed%4 == 1, seed%4 == 2)
+	w.calm()
+	require.Positive(t, w.seen.shelved)
+	t.Logf("%d steps: %+v", w.step, w.seen)
+	return w
+}
+
+func TestTheVaultKeepsEveryRetainedBlockAndNoPurgedOne(t *testing.T) {
+	for seed := *firstSeed; seed < *firstSeed+*seeds; seed++ {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			t.Parallel()
+			simulateVault(t, seed)
+		})
+	}
+}

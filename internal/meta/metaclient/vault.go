@@ -1,0 +1,39 @@
+package metaclient
+
+import (
+	"context"
+
+	"golang.org/x/sync/errgroup"
+
+	"vouch/internal/wire"
+)
+
+// QueryVault reads a shard's catalog.
+func (c *Client) QueryVault(ctx context.Context, q *wire.VaultQuery) (*wire.VaultPage, error) {
+	return call(ctx, c, q.Shard, bulk, wire.MetaQueryVault, q)
+}
+
+// ChangeVault gives a shard's catalog a command. Repeating one is harmless.
+func (c *Client) ChangeVault(ctx context.Context, command *wire.VaultCommand) (*wire.VaultState, error) {
+	return call(ctx, c, command.Shard, bulk, wire.MetaChangeVault, command)
+}
+
+// VaultStates returns every shard's, in order.
+func (c *Client) VaultStates(ctx context.Context) ([]*wire.VaultPage, error) {
+	if err := c.anyMap(ctx); err != nil {
+		return nil, err
+	}
+	shards := Shards(c.Map())
+	pages := make([]*wire.VaultPage, len(shards))
+	var calls errgroup.Group
+	for i, shard := range shards {
+		calls.Go(func() (err error) {
+			pages[i], err = c.QueryVault(ctx, &wire.VaultQuery{Shard: shard})
+			return err
+		})
+	}
+	if err := calls.Wait(); err != nil {
+		return nil, err
+	}
+	return pages, nil
+}

@@ -1,0 +1,16 @@
+package wire
+
+import (
+	"vouch/internal/identity"
+	"vouch/internal/rpc"
+)
+
+var (
+	// MetaQueryVault reads a shard's catalog.
+	MetaQueryVault = rpc.NewCall[VaultQuery, VaultPage](1240, "meta.query-vault", identity.Block, identity.Admin, identity.Meta)
+	// MetaChangeVault returns the state that followed the command. Only an administrator may attach.
+	MetaChangeVault = rpc.NewCall[VaultCommand, VaultState](1241, "meta.change-vault", metaCollector...)
+	// RecallBlock has a block server read a block from the vault, and keep a copy. NotFound means that
+	// the vault has no good copy, and Invalid that this server cannot tell.
+	RecallBlock = rpc.NewCall[ReadBlockRequest, ReadBlockReply](1242, "recall block", blockUsers...).Bulk()
+)
