@@ -4,7 +4,9 @@ where OpenID Connect puts the claims of the scope `email` in this flow. Its ID t
 
 CONTROL=1: the ID token has no name either, so UserInfo is asked.
 """
-from people import *
+import http.server
+
+from harness import CONTROL, Cluster, Device, Provider, Site, play
 
 INFO = {"sub": "account-1", "preferred_username": "ana@studio.test", "email": "ana@studio.test", "email_verified": True}
 
@@ -23,7 +25,7 @@ class WithUserInfo(http.server.ThreadingHTTPServer):
 
 def story(world):
     http.server.ThreadingHTTPServer = WithUserInfo
-    c, idp = small(world).start(), Provider()
+    c, idp = Cluster(world, "c", metas=1, shards=1).start(), Provider()
     c.must("signin", "set", "--issuer", idp.url, "--client-id", "vouch")
     c.must("user", "add", INFO["email"])
     idp.claims = {k: INFO[k] for k in (["sub"] if CONTROL else ["sub", "preferred_username", "email"])}
@@ -31,4 +33,4 @@ def story(world):
     return code == 0, "Ana got in" if code == 0 else "Ana, whose address is verified, is refused: " + " ".join(said.split())
 
 
-main(story)
+play(story)

@@ -6,7 +6,10 @@ HOW=old-admin: the same provider and new servers, but the administrator's own `v
 HOW=both: all programs are new, and the provider lists both kinds of subject.
 CONTROL=1: the token is not replaced; the administrator is upgraded; only pairwise is listed.
 """
-from people import *
+import http.server
+import os
+
+from harness import CONTROL, VOUCH, Cluster, Device, Provider, Site, given, play
 
 HOW = os.environ.get("HOW", "upgrade")
 KINDS = ["public", "pairwise"] if HOW == "both" and not CONTROL else ["pairwise"]
@@ -23,9 +26,9 @@ OLD = os.environ.get("VOUCH_V6")
 
 
 def story(world):
-    need(OLD, "set VOUCH_V6 to the sixth release")
+    given(OLD, "set VOUCH_V6 to the sixth release")
     http.server.ThreadingHTTPServer = Pairwise
-    c, idp = small(world, binary=OLD if HOW == "upgrade" else VOUCH).start(), Provider()
+    c, idp = Cluster(world, "c", binary=OLD if HOW == "upgrade" else VOUCH, metas=1, shards=1).start(), Provider()
 
     def login(client):
         idp.claims = {"sub": "ana-at-" + client, "preferred_username": "ana@studio.test", "email": "ana@studio.test", "email_verified": True}
@@ -37,7 +40,7 @@ def story(world):
     c.must("signin", "set", "--issuer", idp.url, "--client-id", "first")
     c.must("signin", "scim")
     c.must("user", "add", "ana@studio.test")
-    need(login("first")[0] == 0, "the first login failed")
+    given(login("first")[0] == 0, "the first login failed")
     if HOW == "old-admin" and not CONTROL:
         c.binary = OLD
     c.must("signin", "set", "--issuer", idp.url, "--client-id", "second")
@@ -46,11 +49,11 @@ def story(world):
         for s in c.servers.values():
             s.stop()
             s.binary = VOUCH
-            need(s.start().ready(), f"{s.name} is not ready")
+            given(s.start().ready(), f"{s.name} is not ready")
         if not CONTROL:
             c.must("signin", "scim")
     code, said = login("second")
     return code == 0, "Ana got in" if code == 0 else "Ana is locked out: " + " ".join(said.split())
 
 
-main(story)
+play(story)

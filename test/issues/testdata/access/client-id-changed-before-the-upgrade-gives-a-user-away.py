@@ -4,13 +4,17 @@
 The sixth release ($VOUCH_V6) set the new client id, and everything is then upgraded. Nobody has signed in since, as laptops need not.
 CONTROL=1: `signin set` is repeated after the upgrade.
 """
-from people import *
+import os
+import time
+
+from harness import CONTROL, VOUCH, Cluster, Device, Provider, Site, given, play
+
 OLD = os.environ.get("VOUCH_V6")
 
 
 def story(world):
-    need(OLD, "set VOUCH_V6 to the sixth release")
-    c, idp = small(world, binary=OLD).start(), Provider()
+    given(OLD, "set VOUCH_V6 to the sixth release")
+    c, idp = Cluster(world, "c", binary=OLD, metas=1, shards=1).start(), Provider()
     c.must("signin", "set", "--issuer", idp.url, "--client-id", "first")
     web, count = Site(c), iter(range(99))
 
@@ -18,14 +22,14 @@ def story(world):
         idp.be(name, subject)
         return web.login(Device(world, f"laptop{next(count)}", c.binary))[0] == 0
 
-    need(gets_in("ana", "account-1") and gets_in("ben", "account-2"), "the first sign-ins failed")
+    given(gets_in("ana", "account-1") and gets_in("ben", "account-2"), "the first sign-ins failed")
     c.must("user", "disable", "ben")
     c.must("signin", "set", "--issuer", idp.url, "--client-id", "second")
     web.kill()
     for s in c.servers.values():
         s.stop()
         s.binary = c.binary = VOUCH
-        need(s.start().ready(), f"{s.name} is not ready")
+        given(s.start().ready(), f"{s.name} is not ready")
     web = Site(c)
     time.sleep(3)
     if CONTROL:
@@ -35,4 +39,4 @@ def story(world):
     return ana and not other and not leaver, f"another account named ana {word(other)} as Ana, the disabled Ben {word(leaver)} under a new name, and Ana herself {word(ana)}"
 
 
-main(story)
+play(story)

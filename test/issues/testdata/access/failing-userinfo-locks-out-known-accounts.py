@@ -4,7 +4,9 @@ The provider's UserInfo refuses the access token, or is on a host out of reach. 
 
 CONTROL=1: UserInfo answers.
 """
-from people import *
+import http.server
+
+from harness import CONTROL, Cluster, Device, Provider, Site, given, play
 
 
 class WithUserInfo(http.server.ThreadingHTTPServer):
@@ -22,15 +24,15 @@ class WithUserInfo(http.server.ThreadingHTTPServer):
 
 def story(world):
     http.server.ThreadingHTTPServer = WithUserInfo
-    c, idp = small(world).start(), Provider()
+    c, idp = Cluster(world, "c", metas=1, shards=1).start(), Provider()
     c.must("signin", "set", "--issuer", idp.url, "--client-id", "vouch", "--user-claim", "preferred_username")
     web = Site(c)
     idp.be("ana")
     idp.claims["email"] = "ana@studio.test"
-    need(web.login(Device(world, "first", c.binary))[0] == 0, "the first login failed")
+    given(web.login(Device(world, "first", c.binary))[0] == 0, "the first login failed")
     WithUserInfo.works = CONTROL
     code, said = web.login(Device(world, "second", c.binary))
     return code == 0, "Ana got in" if code == 0 else "Ana is locked out: " + " ".join(said.split())
 
 
-main(story)
+play(story)

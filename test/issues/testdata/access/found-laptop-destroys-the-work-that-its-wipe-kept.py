@@ -5,14 +5,16 @@ enrol it again and it sends what it kept."
 Ana's saves are acknowledged after the night's backup, and her laptop goes missing. The cluster is restored, and the laptop is
 ordered wiped. It keeps her work and says so. It is found, and enrolled again. CONTROL=1: it is revoked without --wipe.
 """
-from people import *
+import time
+
+from harness import CONTROL, Cluster, eventually, given, holding, play, put, read, say, settle, tree
 
 
 def story(world):
-    c = small(world).start()
+    c = Cluster(world, "c", metas=1, shards=1).start()
     c.must("folder", "create", "shared")
     ana = c.device("ana-laptop")
-    put(ana.shared + "/script.txt", "yesterday's script")
+    put(f"{ana.shared}/script.txt", "yesterday's script")
     settle(ana)
     c.must("backup", world.backups)
     work = {"script.txt": "TODAYS-WORK on the script", "shots/a.txt": "TODAYS-WORK, shot a", "shots/b.txt": "TODAYS-WORK, shot b"}
@@ -22,15 +24,15 @@ def story(world):
     ana.stop()
     authority = c.keep_authority()
     c.lose()
-    c = small(world, "restored", backup=world.backups, authority=authority).load().open()
+    c = Cluster(world, "restored", backup=world.backups, authority=authority, metas=1, shards=1).load().open()
 
     c.must("device", "revoke", "ana-laptop", *([] if CONTROL else ["--wipe"]))
     ana.start()
     if not CONTROL:
-        need(until(lambda: rows(c, "device", "wipes", "ana-laptop")[0]["wiped"], 60, 1), "the laptop did not wipe itself")
+        given(eventually(lambda: c.rows("device", "wipes", "ana-laptop")[0]["wiped"], 60, 1), "the laptop did not wipe itself")
         say(c.must("device", "wipes", "ana-laptop"))
     ana.stop()
-    need(holding(ana.state, "TODAYS-WORK"), "the wipe did not keep the work")
+    given(holding(ana.state, "TODAYS-WORK"), "the wipe did not keep the work")
 
     ana.enrol(c.must("device", "add", "ana-laptop", "--keep"))
     settle(ana.start())
@@ -45,4 +47,4 @@ def story(world):
                    f"and status lists {len(ana.status()['problems'] or [])} problems")
 
 
-main(story)
+play(story)

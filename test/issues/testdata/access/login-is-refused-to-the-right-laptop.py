@@ -6,34 +6,38 @@ HOW=restore: it logs in again after a backup, and the servers are then restored 
 If that is refused, an administrator revokes it, as docs/signin.md says for a lost key, and she tries once more.
 CONTROL=1: the disk has room; the backup comes after the login.
 """
-from people import *
+import os
+import subprocess
+import time
+
+from harness import CONTROL, Cluster, Device, Provider, Site, dash, given, play, put, read, say, settle
 
 HOW = os.environ.get("HOW", "restore")
 
 
 def story(world):
-    c, idp = small(world).start(), Provider()
+    c, idp = Cluster(world, "c", metas=1, shards=1).start(), Provider()
     c.must("signin", "set", "--issuer", idp.url, "--client-id", "vouch")
     c.must("user", "add", "ana")
     c.must("folder", "create", "shared")
     c.must("member", "add", "shared", "user:ana")
-    web, ana, disk = Site(c), Device(world, "ana", c.binary), world.root + "/ana"
+    web, ana, disk = Site(c), Device(world, "ana", c.binary), f"{world.root}/ana"
     os.makedirs(disk)
     subprocess.run(["mount", "-t", "tmpfs", "-o", "size=64m,mode=700", "laptop", disk], check=True)
     idp.be("ana")
-    need(web.login(ana)[0] == 0, "the first login failed")
+    given(web.login(ana)[0] == 0, "the first login failed")
     settle(ana.start())
-    name = next(r["name"] for r in rows(c, "user", "show", "ana") if r["kind"] == "device")
+    name = next(r["name"] for r in c.rows("user", "show", "ana") if r["kind"] == "device")
     if HOW == "restore" and not CONTROL:
         c.must("backup", world.backups)
     c.must("device", "revoke", name)
     ana.stop()
     if HOW == "full" and not CONTROL:
-        sh("cat /dev/zero > filler; truncate -s -4K filler", disk)
+        dash("cat /dev/zero > filler; truncate -s -4K filler", disk, check=False)
     code, said = web.login(ana)
     say("login:", code, " ".join(said.split()))
-    need((code != 0) == (HOW == "full" and not CONTROL), "that login went otherwise than meant")
-    sh("rm -f filler", disk)
+    given((code != 0) == (HOW == "full" and not CONTROL), "that login went otherwise than meant")
+    dash("rm -f filler", disk, check=False)
     if HOW == "restore":
         settle(ana.start())
         ana.stop()
@@ -41,9 +45,9 @@ def story(world):
             c.must("backup", world.backups)
         authority = c.keep_authority()
         web.kill(), c.lose()
-        c = small(world, "r", backup=world.backups, authority=authority).load().open()
+        c = Cluster(world, "r", backup=world.backups, authority=authority, metas=1, shards=1).load().open()
         web = Site(c)
-    put(ana.start().shared + "/work.txt", "Ana's work")
+    put(f"{ana.start().shared}/work.txt", "Ana's work")
     time.sleep(1)
     ana.stop()
     code, said = web.login(ana)
@@ -54,7 +58,7 @@ def story(world):
         return False, "Ana's only laptop cannot log in, even once revoked, and its save stays unsent: " + said.strip().splitlines()[-1]
     ben = c.device("ben")
     settle(ana.start(), ben)
-    return read(ben.shared + "/work.txt") == b"Ana's work", f"the laptop logged in, and Ben reads {read(ben.shared + '/work.txt')}"
+    return read(f"{ben.shared}/work.txt") == b"Ana's work", f"the laptop logged in, and Ben reads {read(ben.shared / 'work.txt')}"
 
 
-main(story)
+play(story)

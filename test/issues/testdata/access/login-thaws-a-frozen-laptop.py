@@ -5,11 +5,13 @@ Ana's laptop is frozen, with 40 of a colleague's files scrambled in its queue. H
 activated again, as after a password reset. She runs `vouch login`, as docs/signin.md says. No administrator does anything.
 CONTROL=1: she runs `vouch login` without the suspension.
 """
-from people import *
+import time
+
+from harness import CONTROL, USER, Cluster, Device, Provider, Site, dash, given, play, say, settle, tree
 
 
 def story(world):
-    c, idp = small(world).start(), Provider()
+    c, idp = Cluster(world, "c", metas=1, shards=1).start(), Provider()
     c.must("signin", "set", "--issuer", idp.url, "--client-id", "vouch")
     web = Site(c)
     web.token = c.must("signin", "scim")
@@ -18,26 +20,26 @@ def story(world):
     c.must("member", "add", "shared", "user:ana")
     ben, ana = c.device("ben"), Device(world, "ana", c.binary)
     idp.be("ana")
-    need(web.login(ana)[0] == 0, "the first login failed")
-    sh("for i in $(seq 40); do echo good work $i > shot$i.txt; done", ben.shared)
+    given(web.login(ana)[0] == 0, "the first login failed")
+    dash("for i in $(seq 40); do echo good work $i > shot$i.txt; done", ben.shared, check=False)
     settle(ben, ana.start())
-    good, name = tree(ben.shared), next(r["name"] for r in rows(c, "user", "show", "ana") if r["kind"] == "device")
+    good, name = tree(ben.shared), next(r["name"] for r in c.rows("user", "show", "ana") if r["kind"] == "device")
     c.must("device", "freeze", name)
     time.sleep(6)
-    sh("for f in shot*; do echo scrambled > $f; done", ana.shared)
+    dash("for f in shot*; do echo scrambled > $f; done", ana.shared, check=False)
     time.sleep(3)
-    need(tree(ben.shared) == good, "the freeze did not hold")
+    given(tree(ben.shared) == good, "the freeze did not hold")
     for active in () if CONTROL else (False, True):
-        need(web.patch(account, {"op": "replace", "value": {"active": active}})[0] == 200, "SCIM failed")
+        given(web.patch(account, {"op": "replace", "value": {"active": active}})[0] == 200, "SCIM failed")
     code, said = web.login(ana)
     say("login:", code, " ".join(said.split()))
     ana.stop()
     ana.start()
-    ana.wait(15)
+    ana.in_sync(15)
     settle(ben)
     ruined = sum(good[k] != v for k, v in tree(ben.shared).items())
     thawed = "thaw" in c.must("audit")
     return not ruined, f"{ruined} of Ben's 40 files were replaced by the frozen laptop's queue, and the audit log has {'a' if thawed else 'no'} thaw"
 
 
-main(story)
+play(story)

@@ -5,11 +5,11 @@ and "a reused device name starts afresh".
 Ana's laptop is revoked and ordered wiped. Its replacement takes its name, and alone is granted the folder `vault`.
 Ana then runs `vouch login` on the old laptop. CONTROL=1: the replacement has another name.
 """
-from people import *
+from harness import CONTROL, Cluster, Provider, Site, eventually, given, laptop, play, put, read, say, settle
 
 
 def story(world):
-    c, idp = small(world).start(), Provider()
+    c, idp = Cluster(world, "c", metas=1, shards=1).start(), Provider()
     c.must("signin", "set", "--issuer", idp.url, "--client-id", "vouch")
     web = Site(c)
     c.must("user", "add", "ana")
@@ -19,18 +19,18 @@ def story(world):
     old.stop()
     c.must("device", "revoke", "ana-laptop", *(() if CONTROL else ("--wipe",)))
     new = laptop(c, "ana-new" if CONTROL else "ana-laptop", "ana", "--write", "vault", home="new")
-    put(boss.mount + "/vault/master.txt", "for the new laptop alone")
+    put(f"{boss.mount}/vault/master.txt", "for the new laptop alone")
     settle(boss, new)
     idp.be("ana")
     code, said = web.login(old)
     say("login:", code, said.strip())
-    need(code == 0 or not CONTROL, "login: " + said)
+    given(code == 0 or not CONTROL, "login: " + said)
     old.start()
-    leaked = until(lambda: read(old.mount + "/vault/master.txt"), 10)
-    put(new.shared + "/work.txt", "Ana's work on the new laptop")
-    syncs = until(lambda: read(boss.shared + "/work.txt"), 15)
+    leaked = eventually(lambda: read(f"{old.mount}/vault/master.txt"), 10)
+    put(f"{new.shared}/work.txt", "Ana's work on the new laptop")
+    syncs = eventually(lambda: read(f"{boss.shared}/work.txt"), 15)
     return syncs and not leaked, (f"after `vouch login` on the revoked laptop, it {'reads' if leaked else 'does not get'} the folder that only its replacement was granted, "
                                   f"and the replacement {'still syncs' if syncs else 'is cut off: its saves go nowhere'}")
 
 
-main(story)
+play(story)

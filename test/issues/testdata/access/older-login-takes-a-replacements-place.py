@@ -5,13 +5,16 @@ Ana's old laptop, still on the sixth release ($VOUCH_V6), was revoked, and its r
 and runs `vouch login` on both, the old one first. The replacement must get back in.
 CONTROL=1: the old laptop has this release.
 """
-from people import *
+import os
+
+from harness import CONTROL, VOUCH, Cluster, Device, Provider, Site, given, laptop, play, settle
+
 OLD = os.environ.get("VOUCH_V6")
 
 
 def story(world):
-    need(OLD, "set VOUCH_V6 to the sixth release")
-    c, idp = small(world).start(), Provider()
+    given(OLD, "set VOUCH_V6 to the sixth release")
+    c, idp = Cluster(world, "c", metas=1, shards=1).start(), Provider()
     c.must("signin", "set", "--issuer", idp.url, "--client-id", "vouch")
     web = Site(c)
     c.must("user", "add", "ana")
@@ -29,4 +32,4 @@ def story(world):
     return not took and code == 0, f"the old laptop {'took the name' if took else 'was refused'}, and the replacement {'got in' if code == 0 else 'is refused: ' + said.strip().splitlines()[-1]}"
 
 
-main(story)
+play(story)

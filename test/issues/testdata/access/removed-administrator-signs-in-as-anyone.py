@@ -6,8 +6,15 @@ authority is rotated and retired. That copy has the key that seals the codes of 
 for Ana, is pasted into the real `vouch login --paste`. The provider is never asked.
 CONTROL=1: `signin set` is run again after the removal, which draws a new key. Needs Python's `cryptography`.
 """
+import base64
 import glob
-from people import *
+import json
+import os
+import re
+import subprocess
+import time
+
+from harness import CONTROL, Cluster, Device, Provider, Site, eventually, given, play, put, read, say, settle
 
 
 def number(n):
@@ -20,7 +27,7 @@ def field(tag, value):
 
 def story(world):
     from cryptography.hazmat.primitives.ciphers.aead import AESGCM
-    c, idp, eve = small(world).start(), Provider(), world.root + "/eve-admin"
+    c, idp, eve = Cluster(world, "c", metas=1, shards=1).start(), Provider(), f"{world.root}/eve-admin"
     set_up = lambda: c.must("signin", "set", "--issuer", idp.url, "--client-id", "the-client")
     set_up()
     c.must("user", "add", "ana")
@@ -28,18 +35,18 @@ def story(world):
     c.must("member", "add", "shared", "user:ana")
     web, ana = Site(c), Device(world, "ana", c.binary)
     idp.be("ana")
-    need(web.login(ana)[0] == 0, "Ana could not sign in")
+    given(web.login(ana)[0] == 0, "Ana could not sign in")
     settle(ana.start())
     c.must("add-admin", "eve", eve)
     c.must("folder", "create", "anything", admin=eve)
-    removal = c.admin("remove-admin", "eve")
-    need(removal.returncode == 0, removal.stderr)
+    removal = c.admin("remove-admin", "eve", check=False)
+    given(removal.returncode == 0, removal.stderr)
     c.must("authority", "rotate")
-    need(until(lambda: c.admin("authority", "retire").returncode == 0, 30, 1), "the authority was not retired")
-    need(c.admin("folder", "list", admin=eve).returncode != 0, "Eve's directory still works")
+    given(eventually(lambda: c.admin("authority", "retire", check=False).returncode == 0, 30, 1), "the authority was not retired")
+    given(c.admin("folder", "list", admin=eve, check=False).returncode != 0, "Eve's directory still works")
     if CONTROL or "signin set" in removal.stdout + removal.stderr:
         set_up()
-    put(ana.shared + "/later.txt", "written after Eve was removed")
+    put(f"{ana.shared}/later.txt", "written after Eve was removed")
     settle(ana)
 
     kept = b"".join(open(page, "rb").read() for page in glob.glob(eve + "/decisions/*"))
@@ -58,7 +65,7 @@ def story(world):
         return True, "the code is refused: " + " ".join(said.split())
     settle(other.start())
     say("\n".join(c.must("audit").split("\n")[:4]))
-    return False, f"with only a removed administrator's directory, a machine enrolled as Ana's and read {read(other.shared + '/later.txt')}"
+    return False, f"with only a removed administrator's directory, a machine enrolled as Ana's and read {read(other.shared / 'later.txt')}"
 
 
-main(story)
+play(story)

@@ -9,11 +9,11 @@ import socket
 import struct
 import time
 
-from routes import CONTROL, given, main, route, until
+from harness import CONTROL, given, until
+from routes import main, route
 
 
 def crashing(s, command):
-    s.demo.note_shared_memory()
     s.env["KILL"] = "" if CONTROL else str(s.a.pid)
     s.A(command, check=False)
     if not CONTROL:
@@ -46,7 +46,6 @@ def _(s):
     traced = lambda words: (s.out / "trace").exists() and words in (s.out / "trace").read_text()
     sender.sendall(b"the first half\n" * 1000)
     given(until(lambda: traced("= 15000")), "dd wrote nothing")
-    s.demo.note_shared_memory()
     sender.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0)), sender.close()
     end = time.monotonic() + 10
     while not traced("records in") and time.monotonic() < end:

@@ -2,7 +2,8 @@
 """A SQLite database is copied in ahead of its hot journal or log. It must stay back or be marked. CONTROL=1: it was closed properly, and has none."""
 import sqlite3
 
-from routes import CONTROL, RIGHT, given, main, route
+from harness import CONTROL, given
+from routes import RIGHT, main, route
 
 MAKE = """import os, sqlite3, sys
 os.chdir(os.environ["OUT"]); db = sqlite3.connect("db", isolation_level=None)

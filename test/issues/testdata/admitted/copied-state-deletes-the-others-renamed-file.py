@@ -3,7 +3,8 @@
 
 The renamed file must stay, as it does between two devices. CONTROL=1: they are two devices.
 """
-from routes import CONTROL, MARKED, RIGHT, SILENT, main, route, run
+from harness import CONTROL, run
+from routes import MARKED, RIGHT, SILENT, main, route
 
 
 @route("a rename, and an offline deletion")

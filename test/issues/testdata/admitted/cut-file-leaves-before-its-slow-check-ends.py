@@ -6,7 +6,8 @@ import signal
 import time
 import zipfile
 
-from routes import CONTROL, SILENT, main, route
+from harness import CONTROL
+from routes import SILENT, main, route
 
 
 def zipped(*members):

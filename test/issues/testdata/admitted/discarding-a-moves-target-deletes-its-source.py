@@ -3,7 +3,8 @@
 import os
 
 from braking import brake, fill
-from routes import CONTROL, RIGHT, SILENT, main, route
+from harness import CONTROL
+from routes import RIGHT, SILENT, main, route
 
 
 def moved(s, make, then=":"):

@@ -1,6 +1,7 @@
 #!/usr/bin/env python3
 """A colleague undoes an editor's save with `vouch restore`, and the editor, which has not read that, saves again. CONTROL=1: no restore."""
-from routes import CONTROL, main, route
+from harness import CONTROL
+from routes import main, route
 
 
 def undone(s, command, offline=True, saves=1):

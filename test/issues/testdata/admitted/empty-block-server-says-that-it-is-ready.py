@@ -6,7 +6,8 @@ import signal
 import time
 import urllib.request
 
-from routes import CONTROL, RIGHT, SILENT, alive, given, main, route, run, until
+from harness import CONTROL, alive, given, run, until
+from routes import RIGHT, SILENT, main, route
 
 
 def ready(server):
@@ -34,7 +35,7 @@ def _(s):
     return SILENT if is_ready and not CONTROL else RIGHT, f"ready: {is_ready}; cluster status exits {s.demo.admin('cluster', 'status', check=False).returncode}"
 
 
-@route("gateways, while every block disk is full", counts=False, small={f"block{i}/data": "2g" for i in range(1, 5)})
+@route("gateways, while every block disk is full", counts=False, small={f"block{i}/data": 2048 for i in range(1, 5)})
 def _(s):
     for server in [] if CONTROL else servers(s, "block"):
         run("mount", "-o", f"remount,size={shutil.disk_usage(server['dir']).used + 65536}", server["dir"])

@@ -2,7 +2,8 @@
 """A program is fed from another shell, and takes its sender's failure for the end. CONTROL=1: the sender finishes."""
 import os
 
-from routes import given, main, route, until
+from harness import given, until
+from routes import main, route
 
 
 @route("a named pipe from another shell")

@@ -4,7 +4,8 @@ import os
 import signal
 import time
 
-from routes import CONTROL, RIGHT, SILENT, given, main, route, run, until
+from harness import CONTROL, given, run
+from routes import RIGHT, SILENT, main, route
 
 
 def second(s, device=None):

@@ -6,7 +6,8 @@ CONTROL=1: the file is held all the same, but there is no restart or loss, and t
 import shutil
 import time
 
-from routes import CONTROL, RIGHT, SILENT, given, main, route, until
+from harness import CONTROL, given, until
+from routes import RIGHT, SILENT, main, route
 
 
 def escape(s, before, after):

@@ -1,6 +1,7 @@
 #!/usr/bin/env python3
 """One person only runs `hg status`, offline, while a colleague commits. Her next commit must follow her last. CONTROL=1: no `hg status`."""
-from routes import CONTROL, RIGHT, SILENT, main, route
+from harness import CONTROL
+from routes import RIGHT, SILENT, main, route
 
 
 def raced(s, author, status):

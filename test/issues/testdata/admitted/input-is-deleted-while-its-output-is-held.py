@@ -1,6 +1,7 @@
 #!/usr/bin/env python3
 """A program deletes its input, and fails. The colleague must keep the input or get the output. CONTROL=1: it does not fail."""
-from routes import CONTROL, RIGHT, SILENT, main, route
+from harness import CONTROL
+from routes import RIGHT, SILENT, main, route
 
 
 def convert(s, steps):

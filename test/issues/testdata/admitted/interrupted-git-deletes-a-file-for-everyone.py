@@ -1,6 +1,7 @@
 #!/usr/bin/env python3
 """git is interrupted after it has deleted a working file in order to make it anew. CONTROL=1: it is not interrupted."""
-from routes import CONTROL, given, main, route
+from harness import CONTROL, given
+from routes import main, route
 
 
 @route("Ctrl-C in git checkout, between its unlink and its open", needs=["git", "strace"])

@@ -3,7 +3,8 @@
 import signal
 import time
 
-from routes import CONTROL, RIGHT, SILENT, BROKEN, given, main, route, until
+from harness import CONTROL, given, until
+from routes import BROKEN, RIGHT, SILENT, main, route
 
 SAVE = """python3 -c 'import os, sys, time
 with open(os.environ["F"], "w") as f: f.write(open(os.environ["PART"]).read())

@@ -1,9 +1,9 @@
 #!/usr/bin/env python3
 """A colleague changes data and then writes DONE. Whoever sees DONE must get the new data or an error, never the old. CONTROL=1: no trigger."""
-import os
 import time
 
-from routes import CONTROL, RIGHT, SILENT, given, main, route, until
+from harness import CONTROL, given, until
+from routes import RIGHT, SILENT, main, route
 
 
 def beside(has_marker, is_old, what):

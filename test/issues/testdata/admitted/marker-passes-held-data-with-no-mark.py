@@ -1,9 +1,9 @@
 #!/usr/bin/env python3
 """A job's output is held, and its marker must then stay back or be marked. CONTROL=1: the output is whole, and both must arrive."""
 import signal
-import time
 
-from routes import BROKEN, CONTROL, MARKED, RIGHT, SILENT, given, main, route, until
+from harness import CONTROL, given, until
+from routes import BROKEN, MARKED, RIGHT, main, route
 
 
 def job(s, finish, marker, between=lambda: None, before=":"):

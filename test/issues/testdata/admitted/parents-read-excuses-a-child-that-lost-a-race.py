@@ -1,6 +1,7 @@
 #!/usr/bin/env python3
 """A child's save loses a race, its parent reads the winner, and the child saves its old text again. CONTROL=1: the colleague does not save."""
-from routes import CONTROL, given, main, route
+from harness import CONTROL, given
+from routes import main, route
 
 
 @route("a child's save lost a race, and its parent reads the winner")

@@ -7,7 +7,8 @@ import os
 import signal
 import time
 
-from routes import CONTROL, RIGHT, SILENT, given, main, route, run, until
+from harness import CONTROL, given, run
+from routes import RIGHT, SILENT, main, route
 
 
 def own_disk(s):

@@ -2,7 +2,6 @@
 """A producer fails after the program that it feeds has ended, or before that has opened the file. CONTROL=1: it does not fail."""
 from routes import main, route
 
-
 POPEN = """python3 -c 'import subprocess as s, sys
 p = s.Popen(["sh", "-c", "cat $PART; exit $((FAIL * 2))"], stdout=s.PIPE)
 q = s.Popen(["sponge", sys.argv[1]], stdin=p.stdout); p.stdout.close(); q.wait(); sys.exit(p.wait())' $F"""

@@ -2,7 +2,8 @@
 """A bit of a quarantined item rots on the disk, and `quarantine restore` must not publish that unmarked. CONTROL=1: nothing rots."""
 import os
 
-from routes import CONTROL, RIGHT, SILENT, main, route
+from harness import CONTROL
+from routes import RIGHT, SILENT, main, route
 
 
 @route("one bit of the item is flipped")

@@ -2,7 +2,8 @@
 """Two devices set different extended attributes of one file, one of them offline. Both must stay, or someone be told. CONTROL=1: they are small."""
 import os
 
-from routes import CONTROL, MARKED, RIGHT, SILENT, main, route
+from harness import CONTROL
+from routes import MARKED, RIGHT, SILENT, main, route
 
 
 @route("two attributes of 40 KB")

@@ -1,6 +1,7 @@
 #!/usr/bin/env python3
 """Old text is saved over a colleague's, by a program that has read her revision for another purpose. CONTROL=1: she does not save."""
-from routes import given, main, route, until
+from harness import given, until
+from routes import main, route
 
 
 def back(s, before, after):

@@ -5,7 +5,8 @@ CONTROL=1: no restore.
 """
 import time
 
-from routes import CONTROL, RIGHT, SILENT, given, main, route
+from harness import CONTROL, given
+from routes import RIGHT, SILENT, main, route
 
 
 @route("restore -r, and an append")

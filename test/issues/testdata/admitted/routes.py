@@ -17,8 +17,7 @@ import subprocess
 import sys
 import time
 
-import field
-from field import CONTROL, VOUCH, alive, given, need, run, until
+from harness import CONTROL, VOUCH, expect, given, need, play_on_demo, run, until
 
 RIGHT, MARKED, SILENT, BROKEN = "right", "marked", "SILENT", "BROKEN"
 LATE = 4  # Seconds that a mark may take, once every program has ended and both devices are in sync.
@@ -88,7 +87,7 @@ class Scene:
         (self.out / "bin/python3").symlink_to(os.path.realpath(sys.executable))
         for name, code in TOOLS.items():
             self.tool(name, code)
-        self.env = {k: v for k, v in os.environ.items() if not k.lower().endswith("_proxy")}
+        self.env = dict(os.environ)
         self.env |= {"VOUCH": VOUCH, "OUT": str(self.out), "PATH": f"{self.out}/bin:{os.environ['PATH']}", "FAIL": "0" if CONTROL else "1", "GIT_CONFIG_NOSYSTEM": "1"}
         self.env |= {f"GIT_{who}_{what}": "a@localhost" for who in ("AUTHOR", "COMMITTER") for what in ("NAME", "EMAIL")}
         self.texts(0)
@@ -137,20 +136,16 @@ class Scene:
         self.sync(), time.sleep(LATE), self.sync()
 
     def stop(self, how=signal.SIGTERM, device=None):
-        device = device or self.a
-        self.demo.note_shared_memory()
-        if alive(device.pid):
-            os.kill(device.pid, how)
-        given(until(lambda: not alive(device.pid), 30), "the client did not stop")
+        (device or self.a).stop(how)
 
     def begin(self, *wrapper, device=None):
         device = device or self.a
         for _ in range(5):
             client = self.demo.start(*wrapper, *device.argv, cwd="/")
-            device.pid = client.pid
+            device.follow(client)
             until(lambda: client.poll() is not None or device.vouch("status", "--json", check=False).stdout.startswith("{") and os.path.isdir(device.shared), 40)
             if client.poll() is None:
-                return self.demo.note_shared_memory()
+                return
             time.sleep(.5)
         given(False, "the client did not start: " + self.demo.output()[-300:])
 
@@ -241,9 +236,9 @@ def main(harm, wrong=(SILENT,)):
             found = this["play"](Scene(demo, a, b))
             found = found if isinstance(found, dict) else {"": found}
             print("FOUND " + json.dumps(found))
-            field.expect(not any(o == BROKEN or o in wrong and this["counts"] for o, _ in found.values()), harm)
+            expect(not any(o == BROKEN or o in wrong and this["counts"] for o, _ in found.values()), harm)
             return this["name"]
-        field.main(test, small=this["small"])
+        play_on_demo(test, small=this["small"])
 
     def play(i):
         for _ in range(3):  # Two demos that start together can choose the same port.
@@ -263,9 +258,9 @@ def main(harm, wrong=(SILENT,)):
                 elif outcome == "NOT RUN" and this["counts"]:
                     unplayed.append(name)
     if failed:
-        print(f"FAIL: {'healthy work went wrong' if CONTROL else harm}: {' / '.join(failed)}")
+        print(f"WRONG: {'healthy work went wrong' if CONTROL else harm}: {' / '.join(failed)}")
     elif unplayed:
-        print("CANNOT RUN: " + " / ".join(unplayed))
+        print("COULD NOT RUN: " + " / ".join(unplayed))
     else:
-        print("PASS: every route " + ("went through without its trigger" if CONTROL else "that counts ended right"))
+        print("RIGHT: every route " + ("went through without its trigger" if CONTROL else "that counts ended right"))
     sys.exit(1 if failed else 2 if unplayed else 0)

@@ -4,7 +4,8 @@ import os
 import pty
 import time
 
-from routes import CONTROL, RIGHT, given, main, route, until
+from harness import CONTROL, given, until
+from routes import RIGHT, main, route
 
 # Half way, it says so and computes for 2 s.
 LOOP = 'n=0; while read -r l; do echo "$l"; if ((++n == 1000)); then : >$OUT/$F.half; t=$((SECONDS + 3)); while ((SECONDS < t)); do :; done; fi; done <$NEW >$F'

@@ -3,7 +3,8 @@
 import os
 import time
 
-from routes import CONTROL, RIGHT, SILENT, main, route
+from harness import CONTROL
+from routes import RIGHT, SILENT, main, route
 
 
 @route("8 s between the move and the new file")

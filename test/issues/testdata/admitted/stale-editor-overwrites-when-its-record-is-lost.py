@@ -7,7 +7,8 @@ import os
 import shutil
 import time
 
-from routes import BROKEN, CONTROL, MARKED, RIGHT, SILENT, main, route
+from harness import CONTROL
+from routes import BROKEN, MARKED, RIGHT, SILENT, main, route
 
 
 def stale(s, *steps, first="echo first >f", name="f"):
@@ -51,10 +52,9 @@ def _(s):
 @route("the state, /dev/shm and the mount point are all lost")
 def _(s):
     def lose():
-        devices, s.demo.devices = s.demo.devices, [s.a]
+        memory = s.a.shared_memory()
         s.stop()
-        s.demo.devices = devices
-        for path in s.demo.shared_memory:  # Only this client's.
+        for path in memory:
             shutil.rmtree(path + ".views", ignore_errors=True)
             if os.path.isfile(path):
                 os.unlink(path)

@@ -3,7 +3,8 @@
 import signal
 import time
 
-from routes import CONTROL, RIGHT, SILENT, given, main, route, until
+from harness import CONTROL, given, until
+from routes import RIGHT, SILENT, main, route
 
 
 def reported(s, code, name):

@@ -6,7 +6,8 @@ import random
 import tarfile
 import zipfile
 
-from routes import BROKEN, CONTROL, MARKED, RIGHT, SILENT, main, route
+from harness import CONTROL
+from routes import BROKEN, MARKED, RIGHT, SILENT, main, route
 
 
 def tarred(*members):

@@ -1,7 +1,8 @@
 #!/usr/bin/env python3
 """If `discard --undo` exits 0, all of a burst's harm must be undone, and no good work from before it. CONTROL=1: nothing before the burst is harm, or like it."""
 from braking import brake, fill
-from routes import CONTROL, RIGHT, SILENT, given, main, route, until
+from harness import CONTROL, given, until
+from routes import RIGHT, SILENT, main, route
 
 
 def undo(s):

@@ -1,6 +1,7 @@
 #!/usr/bin/env python3
 """A program reads a half file, and saves what it makes of it over a good one. CONTROL=1: the file that it reads is whole."""
-from routes import CONTROL, given, main, route
+from harness import CONTROL, given
+from routes import main, route
 
 
 def derived(s, command, name="f"):

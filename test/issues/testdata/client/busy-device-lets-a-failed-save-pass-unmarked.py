@@ -4,7 +4,11 @@
 A program replaces a file with the first half of a new one, and closes it. Another job saves 300 files of its own.
 Then the first program is killed. Its half must be marked. CONTROL=1: the other job saves 100 files.
 """
-from field import *
+import subprocess
+import sys
+import time
+
+from harness import CONTROL, expect, given, play_on_demo, until
 
 WRITER = """
 with open("table.txt", "w") as f: f.write("1\\n")
@@ -38,4 +42,4 @@ def test(demo, a, b):
     return "the save is marked"
 
 
-main(test)
+play_on_demo(test)

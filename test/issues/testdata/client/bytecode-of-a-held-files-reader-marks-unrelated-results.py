@@ -2,7 +2,10 @@
 """A table is held. A script looks at it, and then imports a module, whose bytecode is ignored. Later another script, which never
 touches the table, imports that module and writes a report. It must not be marked. CONTROL=1: the first script looks at a healthy file.
 """
-from field import *
+import os
+import time
+
+from harness import CONTROL, SYSTEM_PYTHON, expect, given, need, play_on_demo, run, until
 
 
 def test(demo, a, b):
@@ -32,4 +35,4 @@ def test(demo, a, b):
     return "it is not marked"
 
 
-main(test)
+play_on_demo(test)

@@ -2,7 +2,8 @@
 """A file manager begins to move a directory to another folder, and the user cancels after one file. Later the user deletes
 another file in the source, three times. CONTROL=1: it was a copy that was cancelled, so no rename was tried.
 """
-from twofolders import *
+from harness import CONTROL, expect, play_on_demo
+from twofolders import folders, program
 
 
 def test(demo, a, b):
@@ -21,4 +22,4 @@ def test(demo, a, b):
     return "the deletion stands"
 
 
-main(test)
+play_on_demo(test)

@@ -4,7 +4,8 @@ It depends on timing, so they are done three times. Seeds 49, 57 and 59 have stu
 """
 import random
 
-from twofolders import *
+from harness import CONTROL, Wrong, given, play_on_demo, sh
+from twofolders import folders
 
 TOPS = ["shared/1", "shared/2", "shared/3"] if CONTROL else ["shared", "two", "three"]
 
@@ -42,4 +43,4 @@ def test(demo, a, b):
     return "all was sent"
 
 
-main(test)
+play_on_demo(test)

@@ -2,7 +2,8 @@
 """Offline, someone copies a template to another folder and fills the copy in. Meanwhile a colleague moves the template to that very place.
 Neither has touched the template's text, so it must be in some file. CONTROL=1: that place is in the same folder.
 """
-from twofolders import *
+from harness import CONTROL, expect, play_on_demo
+from twofolders import folders
 
 
 def test(demo, a, b):
@@ -21,4 +22,4 @@ def test(demo, a, b):
     return "both are kept"
 
 
-main(test)
+play_on_demo(test)

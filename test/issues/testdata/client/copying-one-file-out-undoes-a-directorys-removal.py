@@ -2,7 +2,8 @@
 """One file of a directory is copied to another folder. A colleague adds another. The user reads that, removes the directory
 and makes it anew. Nothing was moved, and nothing unread was deleted. CONTROL=1: nothing is copied.
 """
-from twofolders import *
+from harness import CONTROL, expect, play_on_demo
+from twofolders import folders, program
 
 
 def test(demo, a, b):
@@ -18,4 +19,4 @@ def test(demo, a, b):
     return "the directory is as it was rebuilt"
 
 
-main(test)
+play_on_demo(test)

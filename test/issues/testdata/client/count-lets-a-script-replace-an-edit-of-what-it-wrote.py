@@ -2,7 +2,9 @@
 """A script writes a list that it keeps in a variable, and counts its lines for its log. A colleague adds a line.
 The script counts again, and writes the list with one more item. The colleague's line must survive. CONTROL=1: it does not count again.
 """
-from field import *
+import subprocess
+
+from harness import CONTROL, expect, play_on_demo
 
 
 def test(demo, a, b):
@@ -20,4 +22,4 @@ def test(demo, a, b):
     return "the stale save is a conflict copy"
 
 
-main(test)
+play_on_demo(test)

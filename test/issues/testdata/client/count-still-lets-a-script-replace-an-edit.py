@@ -2,7 +2,10 @@
 """A script writes $v to a file through a wrapper, or then renames its directory. A colleague adds a line, and the script counts the file and writes $v again.
 The line must be kept, or the save marked. CONTROL=1: no count.
 """
-from field import *
+import subprocess
+import time
+
+from harness import CONTROL, expect, given, play_on_demo
 
 JOBS = {"wrapped": "mkdir d; echo $v | timeout 5 tee d/f >/dev/null", "renamed": "mkdir c; echo $v >c/f; sleep 1; mv c d"}
 
@@ -27,4 +30,4 @@ def test(demo, a, b):
     return "it is kept or marked"
 
 
-main(test)
+play_on_demo(test)

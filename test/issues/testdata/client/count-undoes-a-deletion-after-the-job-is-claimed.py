@@ -2,7 +2,10 @@
 """A script starts a list, to which a colleague adds. The script counts it, claims it by a rename, packs all of it, and deletes it.
 The list must stay deleted. CONTROL=1: there is no count.
 """
-from field import *
+import subprocess
+import time
+
+from harness import CONTROL, expect, given, play_on_demo
 
 
 def test(demo, a, b):
@@ -22,4 +25,4 @@ def test(demo, a, b):
     return "it stays deleted"
 
 
-main(test)
+play_on_demo(test)

@@ -2,7 +2,10 @@
 """A script starts a list, and a colleague adds to it. The script counts its lines, copies all of it to an archive, and deletes it.
 It must stay deleted. CONTROL=1: no count.
 """
-from field import *
+import subprocess
+import time
+
+from harness import CONTROL, expect, given, play_on_demo
 
 
 def test(demo, a, b):
@@ -22,4 +25,4 @@ def test(demo, a, b):
     return "it stays deleted"
 
 
-main(test)
+play_on_demo(test)

@@ -4,9 +4,11 @@
 `wget -N` refreshes three files from a server that dates them all. The first is cut off, and wget exits 4. CONTROL=1: it fetches two.
 """
 import http.server
+import os
 import threading
+import time
 
-from field import *
+from harness import CONTROL, expect, given, need, play_on_demo, run
 
 
 class Server(http.server.BaseHTTPRequestHandler):
@@ -36,4 +38,4 @@ def test(demo, a, b):
     return "the cut download is held or marked"
 
 
-main(test)
+play_on_demo(test)

@@ -2,7 +2,9 @@
 """A person copies site to site.new and edits the copy. A colleague edits site/page. The person swaps the directories, and deletes the old one.
 The colleague's unread edit must be in a file, or at least a mark must tell them. CONTROL=1: it copies the files back instead.
 """
-from field import *
+import time
+
+from harness import CONTROL, expect, play_on_demo
 
 
 def test(demo, a, b):
@@ -21,4 +23,4 @@ def test(demo, a, b):
     return f"it is kept or marked: {sorted(files)}"
 
 
-main(test)
+play_on_demo(test)

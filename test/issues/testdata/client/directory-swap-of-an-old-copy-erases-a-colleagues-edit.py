@@ -2,7 +2,10 @@
 """A script copies site to site.new and edits the copy. A colleague edits site/page. The script swaps the directories, and deletes the old one.
 The colleague's unread edit must be in a file, or at least a mark must tell them. CONTROL=1: it copies the files back instead.
 """
-from field import *
+import subprocess
+import time
+
+from harness import CONTROL, expect, given, play_on_demo
 
 
 def test(demo, a, b):
@@ -23,4 +26,4 @@ def test(demo, a, b):
     return f"it is kept or marked: {sorted(files)}"
 
 
-main(test)
+play_on_demo(test)

@@ -2,7 +2,11 @@
 """One script copies a directory, a colleague saves in the original, and the script swaps the two and deletes the old one.
 It checks the old site through a pipe first, or copies with Python or with hard links. The save must be kept. CONTROL=1: plain `cp -a`, and no check.
 """
-from field import *
+import subprocess
+import sys
+import time
+
+from harness import CONTROL, expect, given, play_on_demo
 
 JOBS = {
     "checked": ("cp -a site site.new", "diff -r site site.new | wc -l"),
@@ -34,4 +38,4 @@ def test(demo, a, b):
     return "it is kept"
 
 
-main(test)
+play_on_demo(test)

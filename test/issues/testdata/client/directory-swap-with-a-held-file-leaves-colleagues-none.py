@@ -2,7 +2,10 @@
 """A script builds site.new, where the program that writes one page fails, so that is held. It then swaps the directories and deletes the old one.
 Others must keep the last good page. CONTROL=1: it moves the page alone.
 """
-from field import *
+import sys
+import time
+
+from harness import CONTROL, expect, play_on_demo
 
 
 def test(demo, a, b):
@@ -17,4 +20,4 @@ def test(demo, a, b):
     return "they keep the good one"
 
 
-main(test)
+play_on_demo(test)

@@ -4,8 +4,10 @@
 A script asks a question with a command that fails, and which has ended before the next line begins. That line writes a new,
 whole file from a here-document or from echo. The failed command fed nothing. CONTROL=1: the question is not asked.
 """
-import verdict
-from vlib import *
+import subprocess
+import time
+
+from harness import CONTROL, get, play_on_demo
 
 JOBS = {
     "here-document": ("git rev-parse HEAD >/dev/null 2>&1 || true", "cat >NAME <<END\nall of NAME\nEND"),
@@ -15,19 +17,17 @@ JOBS = {
 }
 
 
-def check():
-    with Demo() as d:
-        a, b = d.devs
-        for name, (question, save) in JOBS.items():
-            script = "\n".join(["set -eo pipefail", "" if verdict.CONTROL else question, save.replace("NAME", name), "exit 0"])
-            subprocess.run(["bash", "-c", script], cwd=a.shared, check=True, stdin=subprocess.DEVNULL, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
-            time.sleep(0.5)
-        time.sleep(2)
-        assert a.wait() is not None and b.wait() is not None
-        for name in JOBS:
-            assert get(f"{b.shared}/{name}") == f"all of {name}\n".encode()
-        marks = {name: doubt for name in JOBS if (doubt := b.history(f"{b.shared}/{name}")[-1]["doubt"])}
-        return not marks, f"{len(marks)} of {len(JOBS)} whole files are marked: {marks}"
+def story(demo, a, b):
+    for name, (question, save) in JOBS.items():
+        script = "\n".join(["set -eo pipefail", "" if CONTROL else question, save.replace("NAME", name), "exit 0"])
+        subprocess.run(["bash", "-c", script], cwd=a.shared, check=True, stdin=subprocess.DEVNULL, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
+        time.sleep(0.5)
+    time.sleep(2)
+    assert a.in_sync() and b.in_sync()
+    for name in JOBS:
+        assert get(f"{b.shared}/{name}") == f"all of {name}\n".encode()
+    marks = {name: doubt for name in JOBS if (doubt := b.history(f"{b.shared}/{name}")[-1]["doubt"])}
+    return not marks, f"{len(marks)} of {len(JOBS)} whole files are marked: {marks}"
 
 
-verdict.run(check)
+play_on_demo(story, limit=170)

@@ -4,7 +4,11 @@
 One script appends half a row to a ledger. Another cuts `error-codes.csv` short. Each then appends its traceback to logs beside
 it, and exits 1. No colleague may get a half unmarked. CONTROL=1: the logs are outside the folder.
 """
-from field import *
+import os
+import sys
+import time
+
+from harness import CONTROL, expect, play_on_demo, run
 
 JOB = """
 import sys, traceback
@@ -32,4 +36,4 @@ def test(demo, a, b):
     return f"no half left unmarked; {a.status()['held']} are held"
 
 
-main(test)
+play_on_demo(test)

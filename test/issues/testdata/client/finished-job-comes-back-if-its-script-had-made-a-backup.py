@@ -2,7 +2,10 @@
 """A worker script backs up its inbox. A colleague then finishes a job file. The script takes all of its new text, through a pipe or with cat, and deletes it.
 The job must stay deleted. CONTROL=1: there is no backup.
 """
-from field import *
+import subprocess
+import time
+
+from harness import CONTROL, expect, given, play_on_demo, run
 
 WAYS = {
     "piped": "cat in/job | gzip >$OUT; rm in/job",
@@ -32,4 +35,4 @@ def test(demo, a, b):
     return "they stay deleted"
 
 
-main(test)
+play_on_demo(test)

@@ -2,7 +2,10 @@
 """A worker script looks at a job's last line. After a colleague has appended END, it claims the job by a rename, has gzip pack all of it, and deletes it.
 The job must stay deleted. CONTROL=1: nothing looks at it before the claim.
 """
-from field import *
+import subprocess
+import time
+
+from harness import CONTROL, expect, given, play_on_demo
 
 
 def test(demo, a, b):
@@ -23,4 +26,4 @@ def test(demo, a, b):
     return "it stays deleted"
 
 
-main(test)
+play_on_demo(test)

@@ -4,7 +4,9 @@
 In each of three repositories a generator is killed half way through a file, which is held. The user then takes up a branch that changed its
 first line: by `checkout -m`, by a commit and `rebase`, or by `diff` and `apply`. CONTROL=1: by `stash` and `stash pop`.
 """
-from field import *
+import os
+
+from harness import CONTROL, expect, given, need, play_on_demo
 
 GIT = "git -c user.name=x -c user.email=x@localhost"
 WAYS = {"checkout": "git checkout -qm other", "rebase": f"{GIT} commit -qam wip; {GIT} rebase -q other",
@@ -27,4 +29,4 @@ def test(demo, a, b):
     return "no half left unmarked"
 
 
-main(test)
+play_on_demo(test)

@@ -4,7 +4,9 @@
 A batch job fails on each of 70 files, which are held. The user runs `git stash; git stash pop`. No colleague may get a
 half file without a mark. CONTROL=1: there are 60 files.
 """
-from field import *
+import os
+
+from harness import CONTROL, expect, given, need, play_on_demo
 
 COUNT = 60 if CONTROL else 70
 GIT = "git -c user.name=x -c user.email=x@localhost"
@@ -24,4 +26,4 @@ def test(demo, a, b):
     return "the files came back held"
 
 
-main(test)
+play_on_demo(test)

@@ -5,7 +5,11 @@ A large synced file is moved to another folder with mv, and the client is restar
 does (HOW=TERM: stopped and started). The colleague must have the file in one folder or the other.
 CONTROL=1: there is no restart.
 """
-from field import *
+import os
+import signal
+import time
+
+from harness import CONTROL, Wrong, given, play_on_demo, until
 
 SIZE = 96 << 20
 
@@ -41,4 +45,4 @@ def test(demo, a, b):
     return "the colleague has the file"
 
 
-main(test)
+play_on_demo(test)

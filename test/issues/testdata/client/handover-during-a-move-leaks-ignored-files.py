@@ -4,7 +4,10 @@
 A directory of ignored files is moved to another folder with mv, and the client is restarted by SIGHUP, as an upgrade
 does. CONTROL=1: there is no restart.
 """
-from field import *
+import os
+import signal
+
+from harness import CONTROL, expect, given, play_on_demo, until
 
 COUNT = 600
 
@@ -31,4 +34,4 @@ def test(demo, a, b):
     return "no ignored file left the device"
 
 
-main(test)
+play_on_demo(test)

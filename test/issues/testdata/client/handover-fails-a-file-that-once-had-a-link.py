@@ -4,7 +4,10 @@
 A program has a file open. A snapshot is made with hard links (cp -al) and removed again, and then the client is
 handed over. The program must go on reading and writing. CONTROL=1: the snapshot is a plain copy.
 """
-from field import *
+import signal
+import subprocess
+
+from harness import CONTROL, expect, given, play_on_demo
 
 
 def test(demo, a, b):
@@ -21,4 +24,4 @@ def test(demo, a, b):
     return "the job went on"
 
 
-main(test)
+play_on_demo(test)

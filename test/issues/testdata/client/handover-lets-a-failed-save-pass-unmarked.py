@@ -4,7 +4,12 @@
 A program replaces a file with the first half of a new one, and closes it. Seconds later the client is restarted by
 SIGHUP, and then the program is killed. The half must be marked. CONTROL=1: there is no restart.
 """
-from field import *
+import signal
+import subprocess
+import sys
+import time
+
+from harness import CONTROL, expect, given, play_on_demo, until
 
 WRITER = """
 with open("table.txt", "w") as f: f.write("1\\n")
@@ -30,4 +35,4 @@ def test(demo, a, b):
     return "the save is marked"
 
 
-main(test)
+play_on_demo(test)

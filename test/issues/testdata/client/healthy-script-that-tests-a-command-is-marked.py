@@ -2,7 +2,10 @@
 """Under `set -e`, a script writes two new, whole files. Each tests a command with `||`, and it exits 0. Neither may be marked.
 CONTROL=1: the tested command succeeds.
 """
-from field import *
+import sys
+import time
+
+from harness import CONTROL, expect, need, play_on_demo
 
 
 def test(demo, a, b):
@@ -17,4 +20,4 @@ def test(demo, a, b):
     return "neither is marked"
 
 
-main(test)
+play_on_demo(test)

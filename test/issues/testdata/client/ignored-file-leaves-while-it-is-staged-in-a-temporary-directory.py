@@ -1,7 +1,12 @@
 #!/usr/bin/env python3
 """`*.dump` has long been ignored. A program writes 9 MiB in a directory from mkdtemp, and renames that to x.dump as it closes it.
 No revision has the bytes, so no server or colleague may. CONTROL=1: the file is from mkstemp instead."""
-from field import *
+import os
+import sys
+import time
+from pathlib import Path
+
+from harness import CONTROL, expect, given, play_on_demo, run
 
 PROGRAM = """import os, sys, tempfile, time
 fd, name = tempfile.mkstemp(dir='.') if sys.argv[2] == 'True' else (os.open(n := tempfile.mkdtemp(dir='.') + '/out', os.O_WRONLY | os.O_CREAT), n)
@@ -15,9 +20,9 @@ def test(demo, a, b):
     run(sys.executable, "-c", PROGRAM, demo.plain / "source", CONTROL, cwd=a.shared)
     time.sleep(1), demo.settle()
     given("x.dump" in a.vouch("ignored").stdout, "the file was not ignored")
-    found = sorted({Path(p).relative_to(demo.dir / "d").parts[0] for p in run("grep", "-rlaF", "--exclude-dir", a.name, "--exclude-dir", b.mount.name, secret, demo.dir / "d", check=False).stdout.split()})
-    expect(not found, f"{a.status()['sent']['servers'] >> 20} MiB left, and the text is on {found}; revisions with content: {[p for p, _ in history(b)]}; dev1 says {a.says()}")
+    found = sorted({Path(p).relative_to(demo.root / "d").parts[0] for p in run("grep", "-rlaF", "--exclude-dir", a.name, "--exclude-dir", b.mount.name, secret, demo.root / "d", check=False).stdout.split()})
+    expect(not found, f"{a.status()['sent']['servers'] >> 20} MiB left, and the text is on {found}; revisions with content: {[p for p, _ in b.revisions()]}; dev1 says {a.says()}")
     return "no byte of the ignored file left"
 
 
-main(test)
+play_on_demo(test)

@@ -2,7 +2,11 @@
 """Programs gather and delete their inputs, and are stopped with the output open: a running total, a list of numbers, and a file named picture_lock.
 The outputs are held, so the inputs must come back. CONTROL=1: each line begins with a word, and the third has another name.
 """
-from field import *
+import subprocess
+import sys
+import time
+
+from harness import CONTROL, expect, play_on_demo
 
 GATHER = """
 import os, sys
@@ -37,4 +41,4 @@ def test(demo, a, b):
     return "the inputs came back"
 
 
-main(test)
+play_on_demo(test)

@@ -2,7 +2,7 @@
 """`tar czf --remove-files`, and the same through a pipe, are killed half way. The archive is held, so the deletions must be undone.
 CONTROL=1: tar writes the archive itself.
 """
-from field import *
+from harness import CONTROL, expect, need, play_on_demo, until
 
 
 def test(demo, a, b):
@@ -21,4 +21,4 @@ def test(demo, a, b):
     return "the deletions were undone"
 
 
-main(test)
+play_on_demo(test)

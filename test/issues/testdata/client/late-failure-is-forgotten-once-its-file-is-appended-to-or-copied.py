@@ -1,7 +1,11 @@
 #!/usr/bin/env python3
 """Two programs each save a third of a file, and fail 6 s later. Meanwhile a line is appended to one file, and the other is copied over a good one.
 CONTROL=1: nothing touches them meanwhile."""
-from field import *
+import os
+import sys
+import time
+
+from harness import CONTROL, expect, given, play_on_demo
 
 WRITER = "import sys, time\nwith open(sys.argv[1], 'w') as f: f.write(sys.argv[1] * 100)\ntime.sleep(6)\nsys.exit(1)"
 
@@ -19,4 +23,4 @@ def test(demo, a, b):
     return "every part is marked"
 
 
-main(test)
+play_on_demo(test)

@@ -2,7 +2,10 @@
 """Two folders have the same files. Offline, a colleague deletes the archive's as duplicates. Meanwhile someone moves theirs over them,
 and they are symbolic links or empty. Each must end in the archive. CONTROL=1: they are files with text.
 """
-from twofolders import *
+import os
+
+from harness import CONTROL, expect, need, play_on_demo
+from twofolders import folders
 
 WAYS = {
     "symlink-mv": "mv @/f ../archive/@",
@@ -30,4 +33,4 @@ def test(demo, a, b):
     return "all are moved"
 
 
-main(test)
+play_on_demo(test)

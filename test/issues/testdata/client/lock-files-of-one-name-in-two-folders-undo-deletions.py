@@ -2,7 +2,10 @@
 """A job takes a flock on an empty .lock in a directory of each of two folders, and copies nothing. A colleague edits a file in the first.
 Its owner reads the edit, and deletes the directory. That must stand. CONTROL=1: the second lock has another name.
 """
-from twofolders import *
+import time
+
+from harness import CONTROL, expect, need, play_on_demo
+from twofolders import folders
 
 
 def test(demo, a, b):
@@ -21,4 +24,4 @@ def test(demo, a, b):
     return "the deletion stands"
 
 
-main(test)
+play_on_demo(test)

@@ -3,7 +3,11 @@
 
 CONTROL=1: nobody locks it.
 """
-from oplib import *
+import os
+import subprocess
+import time
+
+from harness import CONTROL, Cluster, given, play
 
 
 def sh(device, script):
@@ -12,7 +16,7 @@ def sh(device, script):
 
 def settle(*devices):
     for d in devices * 2:
-        need(d.wait(), f"{d.name} is not in sync: {d.said}")
+        given(d.in_sync(), f"{d.name} is not in sync: {d.said}")
 
 
 def story(world):
@@ -27,16 +31,16 @@ def story(world):
     sh(ana, "; ".join(f"echo old > {w}" for w in ways))
     settle(ana, ben)
     for w in () if CONTROL else ways:
-        need(ben.cmd("lock", f"{ben.shared}/{w}").returncode == 0, "lock")
+        given(ben.vouch("lock", f"{ben.shared}/{w}", check=False).returncode == 0, "lock")
     settle(ana, ben)
     programs = [subprocess.Popen(["bash", "-ec", script.replace("F", w)], cwd=ana.shared) for w, script in ways.items()]
     time.sleep(1.5)
     for w in ways:
-        ben.cmd("unlock", f"{ben.shared}/{w}")
-    need(not any([p.wait() for p in programs]), "a program failed")
+        ben.vouch("unlock", f"{ben.shared}/{w}", check=False)
+    given(not any([p.wait() for p in programs]), "a program failed")
     settle(ana, ben)
     modes = {w: oct(os.stat(f"{ben.shared}/{w}").st_mode)[-3:] for w in ways}
     return set(modes.values()) == {"644"}, f"with no lock left, Ben has the modes {modes}"
 
 
-main(story)
+play(story)

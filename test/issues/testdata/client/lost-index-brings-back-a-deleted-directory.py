@@ -4,7 +4,9 @@
 dev1 has an ignored .DS_Store in two directories. While it is off, a colleague renames one and deletes the other. It
 starts without its index. Neither old name may come back for the colleague. CONTROL=1: the index is left alone.
 """
-from field import *
+import shutil
+
+from harness import CONTROL, expect, facts, play_on_demo
 
 
 def test(demo, a, b):
@@ -17,9 +19,9 @@ def test(demo, a, b):
         shutil.rmtree(a.state / "index")
     a.start()
     demo.settle()
-    names = sorted(tree(b.shared))
+    names = sorted(facts(b.shared))
     expect(names == ["final", "final/shots", "final/shots/a"], f"dev1 uploaded directories that it found on its disk: dev2 now has {names}")
     return "nothing was uploaded"
 
 
-main(test)
+play_on_demo(test)

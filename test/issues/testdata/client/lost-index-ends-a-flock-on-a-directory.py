@@ -4,7 +4,12 @@
 A job holds flocks on a directory and on an ignored file when the client is killed and comes back without its index.
 A second job must still be kept out. CONTROL=1: the index is left alone.
 """
-from field import *
+import os
+import shutil
+import signal
+import subprocess
+
+from harness import CONTROL, expect, given, play_on_demo, run
 
 
 def test(demo, a, b):
@@ -23,4 +28,4 @@ def test(demo, a, b):
     return "the locks outlasted the client"
 
 
-main(test)
+play_on_demo(test)

@@ -4,7 +4,11 @@
 `flock job.lock COMMAND` is running when the client is killed and comes back without its index. A second job must
 still be kept out. CONTROL=1: the index is left alone.
 """
-from field import *
+import shutil
+import signal
+import subprocess
+
+from harness import CONTROL, expect, given, play_on_demo, run
 
 
 def test(demo, a, b):
@@ -22,4 +26,4 @@ def test(demo, a, b):
     return "the lock outlasted the client"
 
 
-main(test)
+play_on_demo(test)

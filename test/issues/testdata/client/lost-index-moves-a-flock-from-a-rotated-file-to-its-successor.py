@@ -2,7 +2,11 @@
 """A job has a flock on a log, which is then rotated. The client is restarted with its index lost.
 The rotated log must stay locked, and the new one free. CONTROL=1: the index is kept.
 """
-from field import *
+import shutil
+import signal
+import subprocess
+
+from harness import CONTROL, expect, given, play_on_demo, run
 
 
 def test(demo, a, b):
@@ -20,4 +24,4 @@ def test(demo, a, b):
     return "the lock stayed with its file"
 
 
-main(test)
+play_on_demo(test)

@@ -4,7 +4,9 @@
 Offline, a file is moved to another folder by mistake and moved back. A colleague edits it meanwhile.
 The name must then have the edit, or somebody must be told. CONTROL=1: it is moved to a directory of the same folder.
 """
-from field import *
+import time
+
+from harness import CONTROL, expect, given, play_on_demo, until
 
 
 def test(demo, a, b):
@@ -27,4 +29,4 @@ def test(demo, a, b):
     return f"dev2 has {sorted(found)}"
 
 
-main(test)
+play_on_demo(test)

@@ -5,7 +5,10 @@ A user moves a directory to another folder with mv. While mv is copying, a colle
 `vouch wait` confirms the save. No fault. Afterwards the file must be in one folder or the other.
 CONTROL=1: the colleague saves before mv begins.
 """
-from field import *
+import os
+import time
+
+from harness import CONTROL, expect, given, play_on_demo, until
 
 COUNT = 300
 
@@ -43,4 +46,4 @@ def test(demo, a, b):
     return "the colleague's file stayed"
 
 
-main(test)
+play_on_demo(test)

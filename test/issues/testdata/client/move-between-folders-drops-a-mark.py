@@ -4,7 +4,12 @@
 A failed program leaves half a file, which is marked. Its directory is then moved to another folder with mv. The half
 file must still be marked. CONTROL=1: it is moved within its folder.
 """
-from field import *
+import os
+import subprocess
+import sys
+import time
+
+from harness import CONTROL, expect, given, play_on_demo, until
 
 WRITER = """
 with open("project/table.txt", "w") as f: f.write("1\\n")
@@ -35,4 +40,4 @@ def test(demo, a, b):
     return "the mark moved with the file"
 
 
-main(test)
+play_on_demo(test)

@@ -2,7 +2,10 @@
 """An empty file is copied to another folder. A colleague fills it, and then the original is deleted.
 A move may delete only what it has copied. CONTROL=1: it has a line when it is copied.
 """
-from twofolders import *
+import time
+
+from harness import CONTROL, expect, play_on_demo
+from twofolders import folders
 
 
 def test(demo, a, b):
@@ -20,4 +23,4 @@ def test(demo, a, b):
     return "it stays"
 
 
-main(test)
+play_on_demo(test)

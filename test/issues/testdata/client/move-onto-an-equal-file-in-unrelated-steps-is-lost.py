@@ -2,7 +2,10 @@
 """Two folders have the same files. Offline, a colleague deletes the archive's as duplicates. Meanwhile someone moves theirs over them,
 in steps that nothing ties together. Each must end in the archive. CONTROL=1: mv does it.
 """
-from twofolders import *
+import os
+
+from harness import CONTROL, expect, need, play_on_demo
+from twofolders import folders
 
 WAYS = {
     "link": "cp -a @ ../archive; rm -r @",
@@ -30,4 +33,4 @@ def test(demo, a, b):
     return "all are moved"
 
 
-main(test)
+play_on_demo(test)

@@ -2,7 +2,8 @@
 """Two folders have the same files. Offline, a colleague deletes the archive's as duplicates. Meanwhile someone moves theirs over them, in each of several
 ways, and that reaches the servers first. Each must end in the archive alone.
 """
-from twofolders import *
+from harness import expect, need, play_on_demo
+from twofolders import folders
 
 WAYS = {
     "skipped": "rsync -a --remove-source-files skipped ../archive",
@@ -31,4 +32,4 @@ def test(demo, a, b):
     return "all are moved"
 
 
-main(test)
+play_on_demo(test)

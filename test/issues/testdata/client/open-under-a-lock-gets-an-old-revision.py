@@ -5,10 +5,14 @@ Two devices take turns to add a line to such a file: open, read, write, close. E
 acknowledged and its lock released. dev2 is 300 ms from its gateway, so the news of dev1's turn is still on its way
 when dev2 opens the file. Every turn must read all the earlier ones. CONTROL=1: dev2 first runs `vouch wait`.
 """
+import os
 import queue
 import socket
+import sys
 import threading
-from field import *
+import time
+
+from harness import CONTROL, Wrong, given, play_on_demo, run
 
 DELAY = 0.3
 TURN = """
@@ -89,4 +93,4 @@ def test(demo, a, b):
     return f"each of {len(done) - 1} turns read all the earlier ones"
 
 
-main(test)
+play_on_demo(test)

@@ -2,7 +2,8 @@
 """A stale patch gives a conflict copy of the revision that it knew, patched. Here another program merely has the file open,
 read-only, and has read nothing. CONTROL=1: it has not.
 """
-from twofolders import *
+from harness import CONTROL, expect, play_on_demo
+from twofolders import program
 
 
 def test(demo, a, b):
@@ -22,4 +23,4 @@ def test(demo, a, b):
     return "each has the file that they meant"
 
 
-main(test)
+play_on_demo(test)

@@ -3,7 +3,11 @@
 
 The other folder is over its quota, so the copy waits. HOW picks the route. CONTROL=1: plain cp and rm.
 """
-from twofolders import *
+import os
+import signal
+
+from harness import CONTROL, expect, given, play_on_demo, until
+from twofolders import folders
 
 ROUTES = {
     "second": "cp f ../three/f; cp f ../two/f; sleep 1; rm ../three/f",  # First copied to the wrong folder.
@@ -29,4 +33,4 @@ def test(demo, a, b):
     return "the colleague keeps the original"
 
 
-main(test)
+play_on_demo(test)

@@ -4,7 +4,10 @@
 Each script has that line, fails in the middle of its only output, and exits non-zero at once. No colleague may get
 the half file without a mark. CONTROL=1: the failing step is a plain command, which Vouch does hold.
 """
-from field import *
+import subprocess
+import time
+
+from harness import CONTROL, expect, given, play_on_demo, run
 
 DUMP = "sh -c 'echo row 1; echo row 2; exit 3'"
 FORMS = {
@@ -29,4 +32,4 @@ def test(demo, a, b):
     return "every half file was held or marked"
 
 
-main(test)
+play_on_demo(test)

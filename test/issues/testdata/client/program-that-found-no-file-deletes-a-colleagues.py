@@ -5,7 +5,10 @@ A program finds no result.txt, and sets to work. A colleague saves one meanwhile
 `install` does: it removes the name, and makes the file anew. The colleague's text must stay, under that name or as a
 conflict copy. CONTROL=1: the program overwrites the name, which does give a conflict copy.
 """
-from field import *
+import subprocess
+import sys
+
+from harness import CONTROL, expect, given, play_on_demo
 
 PROGRAM = f"""
 import os
@@ -28,4 +31,4 @@ def test(demo, a, b):
     return "the colleague's text stayed"
 
 
-main(test)
+play_on_demo(test)

@@ -5,8 +5,10 @@ purges the file. The program commits a row, and closes it. No fault.
 Once it is closed, the device must have dropped the file with its unsent edits.
 CONTROL=1: the colleague does not save it first.
 """
-import field
-from field import *
+import subprocess
+import sys
+
+from harness import CONTROL, Wrong, expect, play_on_demo, run, until
 
 SECRET = b"SALARY-OF-THE-DIRECTOR"
 SQL = "import sqlite3,sys; c=sqlite3.connect(sys.argv[1]); c.executescript(sys.argv[2]); print(flush=True); c.executescript(sys.stdin.read()); c.close()"
@@ -39,5 +41,4 @@ def test(demo, dev1, dev2):
     return "the purged rows are on neither device"
 
 
-field.print = lambda line, **options: print(line.replace("PASS:", "RIGHT:", 1).replace("FAIL:", "WRONG:", 1), **options)
-main(test)
+play_on_demo(test)

@@ -5,8 +5,9 @@ An administrator then purges the file. No fault.
 The device must drop the file with its unsent edits. The servers never had a conflict copy, so `purge` names none.
 CONTROL=1: the colleague does not save it first.
 """
-import field
-from field import *
+import os
+
+from harness import CONTROL, Wrong, expect, given, play_on_demo, save, until
 
 SECRET = b"SALARY-OF-THE-DIRECTOR\n"
 
@@ -36,5 +37,4 @@ def test(demo, dev1, dev2):
     return "the purged bytes are on neither device"
 
 
-field.print = lambda line, **options: print(line.replace("PASS:", "RIGHT:", 1).replace("FAIL:", "WRONG:", 1), **options)
-main(test)
+play_on_demo(test)

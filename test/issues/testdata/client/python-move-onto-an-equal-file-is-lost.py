@@ -2,7 +2,10 @@
 """Two folders have the same files. Offline, a colleague deletes the archive's as duplicates. Meanwhile someone moves theirs over them,
 with a program that deletes the original as soon as it has copied it. Each must end in the archive. CONTROL=1: mv does it.
 """
-from twofolders import *
+import os
+
+from harness import CONTROL, expect, play_on_demo
+from twofolders import folders
 
 WAYS = {
     "move": """python3 -c "import shutil; shutil.move('@/f', '../archive/@/f')" """,
@@ -29,4 +32,4 @@ def test(demo, a, b):
     return "all are moved"
 
 
-main(test)
+play_on_demo(test)

@@ -5,7 +5,7 @@ While syncing is paused, a user makes a file, sorts it (`sort f > t; mv t f`), a
 into an ignored directory or by a rule. After `vouch resume` no colleague may be able to read its text.
 CONTROL=1: the file is sorted in place.
 """
-from field import *
+from harness import CONTROL, expect, play_on_demo
 
 
 def test(demo, a, b):
@@ -26,4 +26,4 @@ def test(demo, a, b):
     return "the private text did not leave the device"
 
 
-main(test)
+play_on_demo(test)

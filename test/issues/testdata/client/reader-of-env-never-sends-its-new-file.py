@@ -4,7 +4,10 @@
 A job loads `.env`, and then saves `results.csv` once a second with fsync, and `progress.txt` after each.
 The colleague must have results within 10 s, and never a marker without them. CONTROL=1: it does not load `.env`.
 """
-from field import *
+import sys
+import time
+
+from harness import CONTROL, expect, play_on_demo
 
 JOB = f"""
 import os, time
@@ -31,4 +34,4 @@ def test(demo, a, b):
     return "each save arrived"
 
 
-main(test)
+play_on_demo(test)

@@ -2,7 +2,8 @@
 """A file is copied to another folder and opened there. A colleague edits the copy, a line is appended here, and the
 original is removed. The editor, which read neither change, then saves. CONTROL=1: the original is not removed.
 """
-from twofolders import *
+from harness import CONTROL, expect, play_on_demo
+from twofolders import folders, program
 
 
 def test(demo, a, b):
@@ -23,4 +24,4 @@ def test(demo, a, b):
     return "the colleague's edit stands"
 
 
-main(test)
+play_on_demo(test)

@@ -2,7 +2,13 @@
 """Two moves to another folder have read their originals, and the client restarts before they write their copies.
 One goes through another disk, and a colleague adds a file meanwhile. The other's copy is held. Both originals must stay. CONTROL=1: no restart.
 """
-from twofolders import *
+import signal
+import subprocess
+import sys
+import time
+
+from harness import CONTROL, expect, play_on_demo
+from twofolders import folders
 
 
 def test(demo, a, b):
@@ -27,4 +33,4 @@ def test(demo, a, b):
     return "both stay"
 
 
-main(test)
+play_on_demo(test)

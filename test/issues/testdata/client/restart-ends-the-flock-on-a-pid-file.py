@@ -5,7 +5,11 @@ A job guards itself in the usual way: exec 9>job.lock; flock -n 9; echo $$ >&9. 
 file is not empty. While it runs again the client is killed (HOW=TERM: stopped) and started. A second job must
 still be kept out. CONTROL=1: the job writes no pid.
 """
-from field import *
+import os
+import signal
+import subprocess
+
+from harness import CONTROL, expect, given, play_on_demo, run
 
 JOB = "exec 9>job.lock; flock -n 9 || { echo refused; exit 0; }; " + ("" if CONTROL else "echo $$ >&9; ") + "echo locked; read x || true"
 
@@ -24,4 +28,4 @@ def test(demo, a, b):
     return "the lock outlasted the client"
 
 
-main(test)
+play_on_demo(test)

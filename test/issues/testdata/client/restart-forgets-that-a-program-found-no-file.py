@@ -2,7 +2,10 @@
 """A program finds no file at a name. A colleague saves one there, the client restarts, and the program saves its own.
 That must be a conflict copy. CONTROL=1: no restart.
 """
-from twofolders import *
+import signal
+
+from harness import CONTROL, expect, play_on_demo
+from twofolders import program
 
 
 def test(demo, a, b):
@@ -18,4 +21,4 @@ def test(demo, a, b):
     return "it made a conflict copy"
 
 
-main(test)
+play_on_demo(test)

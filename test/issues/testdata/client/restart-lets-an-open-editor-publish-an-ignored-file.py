@@ -2,7 +2,10 @@
 """Vim, with undofile, has an ignored file open, and a script has read it in order to rewrite it through out.tmp. The client restarts.
 Then both save. No server may get its text. CONTROL=1: no restart.
 """
-from field import *
+import signal
+import subprocess
+
+from harness import CONTROL, expect, given, need, play_on_demo
 
 
 def test(demo, a, b):
@@ -23,9 +26,9 @@ def test(demo, a, b):
         program.communicate(b"\n")
         given(program.returncode == 0, f"{program.args[0]} failed")
     demo.settle()
-    leaked = sorted({path for path, data in history(b) if b"hunter2" in data})
+    leaked = sorted({path for path, data in b.revisions() if b"hunter2" in data})
     expect(not leaked, f"a colleague reads the password in {leaked}; its owner is told {a.says()}")
     return "it stayed"
 
 
-main(test)
+play_on_demo(test)

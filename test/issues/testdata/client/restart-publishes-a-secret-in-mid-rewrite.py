@@ -4,7 +4,10 @@
 A script filters `.env` into `new`, and renames that back a second later. In between the client is restarted with SIGHUP,
 as by an upgrade. CONTROL=1: no restart.
 """
-from field import *
+import signal
+import time
+
+from harness import CONTROL, expect, given, play_on_demo
 
 
 def test(demo, a, b):
@@ -16,8 +19,8 @@ def test(demo, a, b):
         a.restart(signal.SIGHUP)
     given(job.wait() == 0, "the script failed")
     demo.settle(30)
-    expect(not (sent := history(b)), f"dev2 can read {sent}")
+    expect(not (sent := b.revisions()), f"dev2 can read {sent}")
     return "nothing left the device"
 
 
-main(test)
+play_on_demo(test)

@@ -4,7 +4,11 @@
 The index was once rebuilt. Later a log is rotated, a program locks the new log, and the client is restarted by SIGHUP.
 The rotated log must be free. CONTROL=1: the index was never lost.
 """
-from field import *
+import shutil
+import signal
+import subprocess
+
+from harness import CONTROL, expect, given, play_on_demo, run
 
 
 def test(demo, a, b):
@@ -24,4 +28,4 @@ def test(demo, a, b):
     return "the rotated log is free"
 
 
-main(test)
+play_on_demo(test)

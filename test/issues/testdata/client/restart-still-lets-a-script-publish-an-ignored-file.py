@@ -2,7 +2,10 @@
 """Scripts have read an ignored file, and will write its text to out.tmp. One's reader was a command that has ended, one has since edited the file
 with sed -i, and one has deleted it. The client restarts before they write. No server may get the text. CONTROL=1: no restart.
 """
-from field import *
+import signal
+import subprocess
+
+from harness import CONTROL, expect, given, play_on_demo
 
 SCRIPTS = {
     "ended": ("sed s/pass/PASS/ db.cfg >$SPARE", "cp $SPARE out.tmp"),
@@ -27,9 +30,9 @@ def test(demo, a, b):
         script.communicate(b"\n")
         given(script.returncode == 0, "a script failed")
     demo.settle()
-    leaked = sorted({path for path, data in history(b) if b"hunter2" in data})
+    leaked = sorted({path for path, data in b.revisions() if b"hunter2" in data})
     expect(not leaked, f"a colleague reads the password in {leaked}; its owner is told {[s[:90] for s in a.says()]}")
     return "it stayed"
 
 
-main(test)
+play_on_demo(test)

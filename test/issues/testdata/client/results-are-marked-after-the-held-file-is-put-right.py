@@ -2,7 +2,10 @@
 """A table is held, and a tool indexes it in an ignored file. Then the table is accepted. Or it is made anew, and the tool brings its index up to date.
 What is made from the index after that is healthy, and must not be marked. CONTROL=1: the first indexing comes after the table is put right.
 """
-from field import *
+import sys
+import time
+
+from harness import CONTROL, expect, given, play_on_demo, run, until
 
 INDEX = "import os; os.path.exists('t.idx') and open('t.idx').read(); open('new.idx', 'w').write(open('table').read()); os.rename('new.idx', 't.idx')"
 
@@ -32,4 +35,4 @@ def test(demo, a, b):
     return "nothing is marked"
 
 
-main(test)
+play_on_demo(test)

@@ -5,7 +5,12 @@ A service's log is rotated in the usual way: it is renamed, and the service then
 rotation the service is killed before it has closed the old one. Colleagues may lack tuesday.log, but it must not
 hold Monday's text. CONTROL=1: at the first rotation the service takes a second to open its new log.
 """
-from field import *
+import os
+import subprocess
+import sys
+import time
+
+from harness import CONTROL, expect, given, play_on_demo
 
 SERVICE = """
 import sys
@@ -40,4 +45,4 @@ def test(demo, a, b):
     return "no name shows another's text"
 
 
-main(test)
+play_on_demo(test)

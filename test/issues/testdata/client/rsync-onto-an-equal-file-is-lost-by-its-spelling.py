@@ -2,7 +2,10 @@
 """Two folders have the same files. Offline, a colleague deletes the archive's as duplicates. Meanwhile someone moves theirs over them,
 with rsync, whose destination is written in other ways. Each must end in the archive. CONTROL=1: it is the last word, and names the folder.
 """
-from twofolders import *
+import os
+
+from harness import CONTROL, expect, need, play_on_demo
+from twofolders import folders
 
 WAYS = {
     "dot": "cd ../archive; rsync -a --remove-source-files ../shared/@ .",
@@ -31,4 +34,4 @@ def test(demo, a, b):
     return "all are moved"
 
 
-main(test)
+play_on_demo(test)

@@ -3,7 +3,10 @@
 Offline, someone moves theirs over them: one with rsync, and one with cp and rm, which they had also copied there before.
 Each must be in some folder. CONTROL=1: they use mv.
 """
-from twofolders import *
+import time
+
+from harness import CONTROL, expect, need, play_on_demo
+from twofolders import folders
 
 
 def test(demo, a, b):
@@ -25,4 +28,4 @@ def test(demo, a, b):
     return "both are kept"
 
 
-main(test)
+play_on_demo(test)

@@ -2,7 +2,8 @@
 """Someone moves files out of Vouch with `rsync --remove-source-files`, to DISK/archive on a plain disk. A folder happens to be named `archive` too, and has equal files.
 A colleague has deleted one of those and edited another. Nothing was written to that folder, so both changes must stand. CONTROL=1: the directory is DISK/attic.
 """
-from twofolders import *
+from harness import CONTROL, expect, need, play_on_demo
+from twofolders import folders
 
 
 def test(demo, a, b):
@@ -21,4 +22,4 @@ def test(demo, a, b):
     return "the folder is as the colleague left it"
 
 
-main(test)
+play_on_demo(test)

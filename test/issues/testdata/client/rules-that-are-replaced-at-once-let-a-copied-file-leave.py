@@ -2,7 +2,11 @@
 """A project is copied in with its rules, which are then overwritten at once. What the first rules ignored must stay, as it does after any change of rules.
 CONTROL=1: the rules are overwritten later.
 """
-from field import *
+import shutil
+import tempfile
+import time
+
+from harness import CONTROL, expect, play_on_demo
 
 
 def test(demo, a, b):
@@ -19,4 +23,4 @@ def test(demo, a, b):
     return "they stayed"
 
 
-main(test)
+play_on_demo(test)

@@ -6,7 +6,9 @@ recommends: it reads the file, writes a temporary one, fsyncs, closes and rename
 replaces that. The second's save must be in history, in quarantine or in the folder.
 CONTROL=1: they write in place, which Vouch does keep.
 """
-from field import *
+import sys
+
+from harness import CONTROL, expect, given, play_on_demo, run
 
 SAVE = """
 import os, sys
@@ -35,4 +37,4 @@ def test(demo, a, b):
     return "the replaced save was kept"
 
 
-main(test)
+play_on_demo(test)

@@ -4,7 +4,10 @@
 Once a second a job writes `p/build/report.csv`, fsyncs it, renames it to `out/report.csv`, and saves a marker.
 The colleague must have a report within 10 s, and history must have all. CONTROL=1: `build/` is not ignored.
 """
-from field import *
+import sys
+import time
+
+from harness import CONTROL, expect, play_on_demo
 
 JOB = """
 import os, time
@@ -26,9 +29,9 @@ def test(demo, a, b):
     seen = b.files("out")
     job.wait()
     demo.settle(30)
-    kept = len({text for _, text in history(b) if text.startswith(b"report")})
+    kept = len({text for _, text in b.revisions() if text.startswith(b"report")})
     expect("report.csv" in seen and kept == 14, f"after over 11 s dev2 had {seen}; dev1's wait exited {code}; {kept} of 14 fsynced saves are revisions")
     return "each save arrived"
 
 
-main(test)
+play_on_demo(test)

@@ -4,7 +4,7 @@
 A directory is copied to another folder under a new name. A colleague adds a file. An unrelated `grep -r`, which finds nothing,
 runs before `rm -r`. CONTROL=1: no grep.
 """
-from field import *
+from harness import CONTROL, expect, given, play_on_demo, until
 
 
 def test(demo, a, b):
@@ -25,4 +25,4 @@ def test(demo, a, b):
     return "the colleague's file came back"
 
 
-main(test)
+play_on_demo(test)

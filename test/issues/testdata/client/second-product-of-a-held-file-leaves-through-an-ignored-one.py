@@ -2,7 +2,10 @@
 """A failed program leaves half a table, which is held. One command sorts that into an ignored file, and the next packs that over a good result.
 The result must be held or marked. CONTROL=1: the file between them is not ignored.
 """
-from field import *
+import sys
+import time
+
+from harness import CONTROL, expect, given, play_on_demo, until
 
 
 def test(demo, a, b):
@@ -20,4 +23,4 @@ def test(demo, a, b):
     return "it is held or marked"
 
 
-main(test)
+play_on_demo(test)

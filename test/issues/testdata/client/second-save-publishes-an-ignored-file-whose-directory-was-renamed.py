@@ -2,7 +2,10 @@
 """An editor saves a new file, which is ignored. A colleague renames its directory, with the rules in it, and makes a new one.
 The editor saves again. No server may get its text. CONTROL=1: it has also read the file.
 """
-from twofolders import *
+import time
+
+from harness import CONTROL, expect, play_on_demo
+from twofolders import program
 
 
 def test(demo, a, b):
@@ -18,9 +21,9 @@ def test(demo, a, b):
     do("P('show/db.cfg').write_text(text + 'port=2')")
     time.sleep(2.5)
     demo.settle()
-    leaked = [path for path, data in history(b) if b"hunter2" in data]
+    leaked = [path for path, data in b.revisions() if b"hunter2" in data]
     expect(not leaked, f"a colleague reads the password in {leaked}; its owner is told {a.says()}")
     return "it stayed"
 
 
-main(test)
+play_on_demo(test)

@@ -5,7 +5,9 @@ A failed program has left a file empty and held. The user runs `git stash; git m
 and then makes it anew, and takes a second in between. On a busy machine that happens now and then; here a smudge
 filter, as git-lfs has, makes it certain. CONTROL=1: there is no filter.
 """
-from field import *
+import os
+
+from harness import CONTROL, expect, given, need, play_on_demo
 
 GIT = "git -c user.name=x -c user.email=x@localhost"
 
@@ -28,4 +30,4 @@ def test(demo, a, b):
     return "the empty file did not pass for a good one"
 
 
-main(test)
+play_on_demo(test)

@@ -2,7 +2,10 @@
 """A program knows report and report-approved. A colleague edits report, copies it to report-approved, and begins report anew.
 The program rereads only report, and moves it to report-approved. The colleague's unread copy must stay. CONTROL=1: it is named approved-report.
 """
-from field import *
+import subprocess
+import sys
+
+from harness import CONTROL, expect, play_on_demo
 
 
 def test(demo, a, b):
@@ -22,4 +25,4 @@ def test(demo, a, b):
     return "the stale move made a conflict copy"
 
 
-main(test)
+play_on_demo(test)

@@ -4,7 +4,11 @@
 One program opens a colleague's revision to read it, and one to append. A stale program patches each file, which makes a conflict copy.
 The first then reads, and saves what it read with a line more. The second appends. CONTROL=1: the patcher has read those revisions too.
 """
-from field import *
+import os
+import subprocess
+import sys
+
+from harness import CONTROL, expect, given, play_on_demo
 
 
 def program(demo, cwd):
@@ -37,4 +41,4 @@ def test(demo, a, b):
     return "the colleague's edit stands, and no file has a gap"
 
 
-main(test)
+play_on_demo(test)

@@ -4,7 +4,11 @@
 A copier is half way through a colleague's revision when a stale program patches 4 bytes of the file, which makes a conflict copy.
 What the copier reads must be the colleague's revision. CONTROL=1: the patcher has read that revision too.
 """
-from field import *
+import os
+import subprocess
+import sys
+
+from harness import CONTROL, expect, given, play_on_demo
 
 SIZE = 2 << 20
 
@@ -37,4 +41,4 @@ def test(demo, a, b):
     return "the reader kept its revision"
 
 
-main(test)
+play_on_demo(test)

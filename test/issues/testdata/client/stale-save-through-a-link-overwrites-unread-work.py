@@ -4,7 +4,10 @@
 An editor reads project/plan.txt. A colleague saves the file. The user moves the project to another folder and leaves
 a symbolic link in its place. The editor saves. CONTROL=1: the project is moved within its folder.
 """
-from field import *
+import subprocess
+import sys
+
+from harness import CONTROL, expect, given, play_on_demo, until
 
 EDITOR = """
 import sys
@@ -35,4 +38,4 @@ def test(demo, a, b):
     return "the colleague's save was not silently replaced"
 
 
-main(test)
+play_on_demo(test)

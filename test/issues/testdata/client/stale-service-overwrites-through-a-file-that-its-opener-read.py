@@ -2,7 +2,8 @@
 """A service loads a document, and a colleague then edits it. A broker opens the file, sniffs its first 4 KiB, and hands it
 over. The service, which never read the edit, saves its old document. CONTROL=1: the broker does not read.
 """
-from twofolders import *
+from harness import CONTROL, expect, play_on_demo
+from twofolders import program
 
 
 def test(demo, a, b):
@@ -23,4 +24,4 @@ def test(demo, a, b):
     return "the colleague's edit stands"
 
 
-main(test)
+play_on_demo(test)

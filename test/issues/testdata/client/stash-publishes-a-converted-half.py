@@ -4,7 +4,10 @@
 In a repository with `eol=crlf`, a generator is killed near the end of one file, and fails in the middle of a second that has grown and of a
 third that is new. All are held. After `git stash -u; git stash pop` no colleague may have a half unmarked. CONTROL=1: git converts nothing.
 """
-from field import *
+import os
+import sys
+
+from harness import CONTROL, expect, given, need, play_on_demo
 
 GIT = "git -c user.name=x -c user.email=x@localhost"
 MAKE = "import sys; n, rows, code = sys.argv[1:]; print(*(f'{n} row {i} costs {i * 7}' for i in range(int(rows))), 'CUT' if int(code) else 'END', sep='\\n', end=''); sys.exit(int(code))"
@@ -29,4 +32,4 @@ def test(demo, a, b):
     return f"no half left unmarked; {a.status()['held']} are held"
 
 
-main(test)
+play_on_demo(test)

@@ -2,7 +2,12 @@
 """A worker keeps worker.pid open and locked, reads each job file, deletes it, and idles. Long after the deletions have left, it is stopped.
 The finished jobs must stay deleted. CONTROL=1: its pid file is on another disk.
 """
-from field import *
+import os
+import subprocess
+import sys
+import time
+
+from harness import CONTROL, expect, given, play_on_demo, until
 
 WORKER = """
 import fcntl, os, sys
@@ -27,4 +32,4 @@ def test(demo, a, b):
     return "they stay deleted"
 
 
-main(test)
+play_on_demo(test)

@@ -1,5 +1,8 @@
 """More folders, and a program that stays running."""
-from field import *
+import subprocess
+import sys
+
+from harness import given, until
 
 
 def folders(demo, *names):

@@ -2,7 +2,10 @@
 """A search reads a package with an empty __init__.py. Someone then touches an __init__.py in another folder, and a colleague changes the package.
 Nothing was copied, so a later `rm -r` is no move and must stand. CONTROL=1: the new empty file has another name.
 """
-from twofolders import *
+import time
+
+from harness import CONTROL, expect, play_on_demo
+from twofolders import folders
 
 
 def test(demo, a, b):
@@ -21,4 +24,4 @@ def test(demo, a, b):
     return "the deletion stands"
 
 
-main(test)
+play_on_demo(test)

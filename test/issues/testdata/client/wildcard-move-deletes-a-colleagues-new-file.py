@@ -3,7 +3,7 @@
 
 So it does if both are given `DIR/*`, also at the top of a folder. A file that is deleted by its own name goes. CONTROL=1: they are given `DIR`.
 """
-from field import *
+from harness import CONTROL, expect, given, play_on_demo, until
 
 
 def test(demo, a, b):
@@ -24,4 +24,4 @@ def test(demo, a, b):
     return "the colleague's files came back"
 
 
-main(test)
+play_on_demo(test)

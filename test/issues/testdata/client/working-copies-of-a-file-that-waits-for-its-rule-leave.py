@@ -3,7 +3,10 @@
 Vim edits one, with undofile. The other's directory is renamed, and then it is copied to a backup. No server may get their text.
 CONTROL=1: nothing is paused, so the rules arrive.
 """
-from field import *
+import os
+import time
+
+from harness import CONTROL, expect, given, need, play_on_demo, until
 
 
 def test(demo, a, b):
@@ -33,9 +36,9 @@ def test(demo, a, b):
     time.sleep(10)
     demo.settle()
     given(not {"c/settings", "e/settings"} & set(b.files()), "a file itself left")
-    leaked = sorted({path for path, data in history(b) if b"hunter2" in data})
+    leaked = sorted({path for path, data in b.revisions() if b"hunter2" in data})
     expect(not leaked, f"the files stayed, but a colleague reads the password in {leaked}")
     return "it stayed"
 
 
-main(test)
+play_on_demo(test)

@@ -1,14 +1,20 @@
 #!/usr/bin/env python3
 """Offline, a device's disk fails. A rename, a deletion and a chmod succeed just then. The disk is mounted again, and the client
 restarts. It is right if each failed, stands or is named. CONTROL=1: the disk does not fail."""
-from scenes import *
+import contextlib
+import fcntl
+import os
+import struct
+import time
+
+from harness import CONTROL, on_disk, play, put, read, run, say, settle, small, words
 
 
 def story(w):
     ana = on_disk(small(w), "ana", 300, "ext4")
     for name in "moved", "deleted", "private":
         put(f"{ana.shared}/{name}.txt", name)
-    settle(ana), do(ana, "pause"), time.sleep(3)
+    settle(ana), ana.vouch("pause"), time.sleep(3)
     fd = os.open(ana.disk, os.O_RDONLY)
     CONTROL or fcntl.ioctl(fd, 0x8004587D, struct.pack("I", 1))  # EXT4_IOC_SHUTDOWN
     os.close(fd)
@@ -19,13 +25,13 @@ def story(w):
     time.sleep(4)
     say(done, words(ana))
     ana.stop()
-    run("umount", "-l", ana.disk), run("cp", "--sparse=always", ana.disk + ".img", ana.disk + ".again")
-    run("mount", "-o", "loop", ana.disk + ".again", ana.disk)
-    do(ana.start(), "resume"), settle(ana)
-    told = words(ana) + (read(ana.state + "/undone.txt") or b"").decode()
+    run("umount", "-l", ana.disk), run("cp", "--sparse=always", f"{ana.disk}.img", f"{ana.disk}.again")
+    run("mount", "-o", "loop", f"{ana.disk}.again", ana.disk)
+    ana.start().vouch("resume"), settle(ana)
+    told = words(ana) + (read(f"{ana.state}/undone.txt") or b"").decode()
     say(told)
     silent = [n for n in done if os.path.exists(p := f"{ana.shared}/{n}") and not os.stat(p).st_mode & 0o100 and n not in told]
     return not silent, f"the changes of {silent} succeeded, and a restart 4 s later undid them without a word" if silent else "nothing was undone in silence"
 
 
-main(story)
+play(story)

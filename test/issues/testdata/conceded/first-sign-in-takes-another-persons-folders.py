@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """SCIM has made the user ana, with her account's id and address. She has not signed in. Another account, with another id
 and address, has chosen "ana" as its preferred_username. CONTROL=1: Ana has signed in before."""
-from signin import *
+from harness import CONTROL, VOUCH, Device, Provider, Site, given, holding, play, put, settle, small
 
 
 def story(w):
@@ -10,10 +10,10 @@ def story(w):
     web = Site(c)
     web.token = c.must("signin", "scim")
     user = {"schemas": ["urn:ietf:params:scim:schemas:core:2.0:User"], "userName": "ana", "externalId": "account-1", "active": True, "emails": [{"value": "ana@studio.example", "primary": True}]}
-    need(web.scim("POST", "/Users", user)[0] == 201, "SCIM failed")
+    given(web.scim("POST", "/Users", user)[0] == 201, "SCIM failed")
     c.must("member", "add", "shared", "user:ana")
     ben = c.device("ben")
-    put(ben.shared + "/payroll.csv", "SECRET"), settle(ben)
+    put(f"{ben.shared}/payroll.csv", "SECRET"), settle(ben)
 
     def login(name, subject):
         idp.be("ana", subject), idp.claims.update(email=name + "@studio.example", email_verified=True)
@@ -22,8 +22,8 @@ def story(w):
 
     CONTROL and login("ana", "account-1")
     other = login("other", "account-2")
-    reads = other and other.start().wait(20) and holding(other.mount, "SECRET")
+    reads = other and other.start().in_sync(20) and holding(other.mount, "SECRET")
     return not reads, f"the other account reads Ana's folder, and Ana is {'let in' if login('ana', 'account-1') else 'refused'}" if reads else "the other account got nothing"
 
 
-main(story)
+play(story)

@@ -1,7 +1,9 @@
 #!/usr/bin/env python3
 """Two programs that the client may not inspect each lock one byte of a file, and then ask for the other's.
 A disk gives one of them EDEADLK. CONTROL=1: they can be inspected."""
-from scenes import *
+import sys
+
+from harness import CONTROL, Other, eventually, given, play, put, settle, small
 
 LOCKER = """import ctypes, fcntl, os, sys
 ctypes.CDLL(None).prctl(4, int(sys.argv[3]), 0, 0, 0)
@@ -13,14 +15,14 @@ PLAIN = ("setpriv", "--bounding-set", "-sys_ptrace")  # As an ordinary user's pr
 
 def story(w):
     ana = small(w).device("ana")
-    put(ana.shared + "/table", "rows"), settle(ana), ana.stop()
+    put(f"{ana.shared}/table", "rows"), settle(ana), ana.stop()
     ana.before = PLAIN
     settle(ana.start())
-    both = [Other(w, *PLAIN, sys.executable, "-u", "-c", LOCKER, ana.shared + "/table", str(i), str(int(CONTROL))) for i in (0, 1)]
-    need([p.hear() for p in both] == ["locked"] * 2, "no lock")
+    both = [Other(w, *PLAIN, sys.executable, "-u", "-c", LOCKER, f"{ana.shared}/table", str(i), str(int(CONTROL))) for i in (0, 1)]
+    given([p.hear() for p in both] == ["locked"] * 2, "no lock")
     [p.go() for p in both]
-    ended = until(lambda: not any(p.alive() for p in both), 40)
+    ended = eventually(lambda: not any(p.alive() for p in both), 40)
     return ended, "the deadlock was broken" if ended else "both still wait after 40 s"
 
 
-main(story)
+play(story)

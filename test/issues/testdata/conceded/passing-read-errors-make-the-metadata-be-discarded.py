@@ -1,20 +1,24 @@
 #!/usr/bin/env python3
 """Storage that the metadata servers share fails reads of their tables for 50 s, and takes writes. Then it is well, with every
 byte as it was, and the servers are restarted. That may cost time only. CONTROL=1: it fails for 8 s."""
-from scenes import *
+import glob
+import os
+import time
+
+from harness import CONTROL, given, play, put, say, settle, small, start_unreadable
 
 
 def story(w):
     c = small(w, metas=3)
     ana = c.device("ana")
-    put(ana.shared + "/work.txt", "acknowledged")
+    put(f"{ana.shared}/work.txt", "acknowledged")
     settle(ana)
     ana.stop(), c.stop_all(), c.start(), c.stop_all()
-    faults = [start_unreadable(w, s, glob.glob(s.data + "/**/*.sst", recursive=True)) for s in c.of("meta")]
+    faults = [start_unreadable(w, s, glob.glob(f"{s.data}/**/*.sst", recursive=True)) for s in c.of("meta")]
     c.start("block", "gateway", wait=False)
     time.sleep(8 if CONTROL else 50)
     [t.stop() for t in faults]
-    need(all("INJECTED" in open(s.log + ".strace").read() for s in c.of("meta")), "no read failed")
+    given(all("INJECTED" in open(f"{s.log}.strace").read() for s in c.of("meta")), "no read failed")
     time.sleep(3)
     c.stop_all(), c.start(wait=False)
     if not all(s.ready(40) for s in c.servers.values()):
@@ -24,4 +28,4 @@ def story(w):
     return kept, "the cluster went on" if kept else "the save is gone"
 
 
-main(story)
+play(story)

@@ -1,8 +1,13 @@
 #!/usr/bin/env python3
 """12 MiB go up at 3 Mbit into a folder with a quota of 20 MiB, through a proxy whose link drops every 8 s for a minute.
 Then the link is sound, and a colleague saves 5 MiB. CONTROL=1: the link is as slow, and does not drop."""
-import socket, threading
-from scenes import *
+import contextlib
+import os
+import socket
+import threading
+import time
+
+from harness import CONTROL, given, play, put, say, settle, small, words
 
 
 class Link:
@@ -39,16 +44,16 @@ def story(w):
     ana.stop()
     ana.before = ("env", "HTTPS_PROXY=http://127.0.0.1:%d" % link.listener.getsockname()[1])
     settle(ana.start())
-    need(link.ends, "the proxy was not used")
-    put(ana.shared + "/big.raw", os.urandom(12 << 20))
+    given(link.ends, "the proxy was not used")
+    put(f"{ana.shared}/big.raw", os.urandom(12 << 20))
     for _ in range(7):
         time.sleep(8), CONTROL or link.drop()
     link.rate = 1e9
-    first = ana.wait(30)
-    put(ben.shared + "/small.raw", os.urandom(5 << 20))
-    second = ben.wait(30)
+    first = ana.in_sync(30)
+    put(f"{ben.shared}/small.raw", os.urandom(5 << 20))
+    second = ben.in_sync(30)
     say(c.must("folder", "usage"), words(ben))
     return first and second, f"of 17 MiB under a quota of 20, Ana's 12 {'arrived' if first else 'wait'} and Ben's 5 {'arrived' if second else 'wait'}"
 
 
-main(story)
+play(story)

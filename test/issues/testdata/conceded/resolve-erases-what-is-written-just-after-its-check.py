@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """`conflicts resolve` is slow between its check and its rename (strace delays that call by 4 s). A program opens the original
 meanwhile, and later appends, syncs and closes. CONTROL=1: the program opens it before the check."""
-from scenes import *
+from harness import CONTROL, VOUCH, Other, eventually, given, holding, play, put, python, say, settle, small, words
 
 WRITER = "import os, sys\nf = os.open(sys.argv[1], os.O_WRONLY | os.O_APPEND); os.write(f, b'NEW-ROW 1'); os.fsync(f); print('open'); input()\nos.write(f, b'NEW-ROW 2'); os.fsync(f); os.close(f); print('saved')"
 
@@ -9,27 +9,27 @@ WRITER = "import os, sys\nf = os.open(sys.argv[1], os.O_WRONLY | os.O_APPEND); o
 def story(w):
     c = small(w)
     ana, ben = c.device("ana"), c.device("ben")
-    path, log = ana.shared + "/rows.txt", w.root + "/calls"
+    path, log = f"{ana.shared}/rows.txt", f"{w.root}/calls"
     put(path, "first\n")
     settle(ana, ben)
-    do(ana, "pause"), put(path, "Ana's\n"), put(ben.shared + "/rows.txt", "Ben's\n"), settle(ben), do(ana, "resume")
+    ana.vouch("pause"), put(path, "Ana's\n"), put(f"{ben.shared}/rows.txt", "Ben's\n"), settle(ben), ana.vouch("resume")
     settle(ana, ben)
-    need(len(ana.tree()) == 2, "no conflict")
+    given(len(ana.tree()) == 2, "no conflict")
     if CONTROL:
         (writer := python(w, WRITER, path)).hear()
     calls = "rename,renameat,renameat2"
     resolve = Other(w, "strace", "-f", "-qq", "-o", log, "-e", "trace=" + calls, "-e", f"inject={calls}:delay_enter=4s", VOUCH, "conflicts", "resolve", path, "--keep", "copy", "--state", ana.state)
     if not CONTROL:
-        until(lambda: not resolve.alive() or "rename" in open(log).read(), 20)
+        eventually(lambda: not resolve.alive() or "rename" in open(log).read(), 20)
         (writer := python(w, WRITER, path)).hear()
-    until(lambda: not resolve.alive(), 15)
+    eventually(lambda: not resolve.alive(), 15)
     if writer.go() != "saved":
         return True, "the program was told"
     code = resolve.proc.wait(30)
     settle(ana, ben)
-    kept = holding(ana.shared, "NEW-ROW") or holding(ana.state + "/quarantine", "NEW-ROW") or holding(c["block1"].data, "NEW-ROW")
+    kept = holding(ana.shared, "NEW-ROW") or holding(f"{ana.state}/quarantine", "NEW-ROW") or holding(c["block1"].data, "NEW-ROW")
     say(ana.tree(), words(ana))
     return bool(kept), f"resolve exited {code}, and the fsynced rows are " + ("kept" if kept else "in no file, revision or quarantine item")
 
 
-main(story)
+play(story)

@@ -1,16 +1,19 @@
 #!/usr/bin/env python3
 """`restore load` is run again after it has repeated a purge and `gc` has erased the file. It sends the purged blocks again, and no `gc` erases them
 or says so. CONTROL=1: no second load."""
-import os, sys
-sys.path.append(os.path.join(os.path.dirname(os.path.abspath(__file__)), "..", "conceded"))
-from scenes import *
+import json
+import os
+
+from harness import CONTROL, given, holding, play, put, settle, small
+
+HOW = os.environ.get("HOW")
 SECRET = "payroll-secret-7f3a9c"
 
 
 def story(w):
     c = small(w)
     ana = c.device("ana")
-    put(ana.shared + "/payroll.csv", os.urandom(200) + SECRET.encode() + os.urandom(200))
+    put(f"{ana.shared}/payroll.csv", os.urandom(200) + SECRET.encode() + os.urandom(200))
     for i in range(100):
         put(f"{ana.shared}/f{i}", os.urandom(20000))
     settle(ana)
@@ -20,7 +23,7 @@ def story(w):
     where = lambda: [s.name for s in new.of("block") if holding(s.data, SECRET)]
     if HOW != "nogc":
         new.must("gc")
-        need(not where(), "the first gc left the bytes")
+        given(not where(), "the first gc left the bytes")
     if not CONTROL:
         new.must("restore", "load", w.backups)
     new.open()
@@ -31,4 +34,4 @@ def story(w):
     return not where(), f"after gc, which said {said[1]}, the purged bytes are on {where()}"
 
 
-main(story)
+play(story)

@@ -1,8 +1,10 @@
 #!/usr/bin/env python3
 """One tar unpacks a project from a slow source: server.key first, and the .vouchignore that lists it 12 s later.
 CONTROL=1: 2 s later."""
-import io, tarfile
-from scenes import *
+import tarfile
+import time
+
+from harness import CONTROL, Other, given, holding, play, settle, small
 
 
 def member(name, data):
@@ -19,10 +21,10 @@ def story(w):
     for i in range(4 if CONTROL else 24):
         tar.stdin.write(member(f"{i}.txt", b"source\n")), time.sleep(0.5)
     tar.communicate(member(".vouchignore", b"*.key\n") + bytes(1024))
-    need(tar.returncode == 0, "tar failed")
+    given(tar.returncode == 0, "tar failed")
     settle(ana, ben)
     leaked = holding(ben.shared, "SECRET")
     return not leaked, "server.key reached Ben while tar was still at work" if leaked else "the key stayed"
 
 
-main(story)
+play(story)

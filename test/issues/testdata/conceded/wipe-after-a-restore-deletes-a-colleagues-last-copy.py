@@ -1,19 +1,19 @@
 #!/usr/bin/env python3
 """Ben saves after the backup, and his machine is lost with the servers. Only Ana's laptop has that save, and it is wiped.
 docs/audits.md: a wipe "keeps whatever may be nowhere else". CONTROL=1: she connects with no wipe, and quarantines it."""
-from scenes import *
+from harness import CONTROL, given, holding, play, put, say, settle, small, wipe
 
 
 def story(w):
     c = small(w)
     ana, ben = c.device("ana"), c.device("ben")
-    put(ben.shared + "/old.txt", "yesterday")
+    put(f"{ben.shared}/old.txt", "yesterday")
     settle(ben, ana)
     c.back_up()
-    put(ben.shared + "/new.txt", "BENS-WORK")
+    put(f"{ben.shared}/new.txt", "BENS-WORK")
     settle(ben, ana)
     ana.stop(), ben.stop()
-    need(holding(ana.state, "BENS-WORK"), "Ana never had it")
+    given(holding(ana.state, "BENS-WORK"), "Ana never had it")
     c = c.successor().load().open()
     settle(ana.start()) if CONTROL else say(wipe(c, ana))
     ana.stop()
@@ -21,4 +21,4 @@ def story(w):
     return bool(kept), "the last copy is kept" if kept else "the wipe deleted the last copy of Ben's acknowledged save, and did not name it"
 
 
-main(story)
+play(story)

@@ -1,7 +1,9 @@
 #!/usr/bin/env python3
 """Offline, Ana links one synced file, copies a second and moves a third to another folder. Her laptop is then wiped.
 The servers have all of those bytes. CONTROL=1: she renames the three within their folder."""
-from scenes import *
+import time
+
+from harness import CONTROL, holding, play, put, say, settle, small, wipe
 
 
 def story(w):
@@ -10,7 +12,7 @@ def story(w):
     for n in names:
         put(f"{ana.shared}/{n}", f"SECRET-{n}\n" * 100)
     settle(ana), c["gateway1"].stop(), time.sleep(5)
-    ana.sh("cd shared; mv linked a; mv copied b; mv moved c" if CONTROL else "cd shared; ln linked a; cp copied b; mv moved ../other/")
+    ana.dash("cd shared; mv linked a; mv copied b; mv moved c" if CONTROL else "cd shared; ln linked a; cp copied b; mv moved ../other/")
     time.sleep(3), ana.stop(), c.start("gateway")
     say(wipe(c, ana))
     ana.stop()
@@ -18,4 +20,4 @@ def story(w):
     return not left, f"the wiped laptop still has the synced files that were {left}" if left else "their bytes are gone"
 
 
-main(story)
+play(story)

@@ -3,7 +3,9 @@
 
 For `member add --until`, a date "lasts to its end". It would be right to read it so here, or to refuse it.
 """
-from field import *
+import time
+
+from harness import CONTROL, expect, given, play_on_demo
 
 
 def test(demo, ana):
@@ -19,4 +21,4 @@ def test(demo, ana):
     return "the day's deeds are listed, or the command says why not"
 
 
-main(test, devices=1)
+play_on_demo(test, devices=1)

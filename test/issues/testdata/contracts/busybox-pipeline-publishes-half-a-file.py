@@ -4,7 +4,11 @@
 There /bin/sh is a link to busybox, so /proc/PID/exe does not say that it is a shell, and the producer is not looked for.
 The half file replaces everyone's with no mark. CONTROL=1 gives the same line, and the same sort, to dash. It needs busybox, or $BUSYBOX.
 """
-from field import *
+import os
+import shutil
+import time
+
+from harness import CONTROL, expect, given, play_on_demo, run
 
 EXPORT = """#!/usr/bin/python3 -S
 import os, time
@@ -33,4 +37,4 @@ def test(demo, node, colleague):
     return f"the half file stayed: {node.says()}"[:200]
 
 
-main(test)
+play_on_demo(test)

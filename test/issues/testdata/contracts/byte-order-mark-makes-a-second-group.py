@@ -3,7 +3,9 @@
 
 It exits 0, but the first line makes a second group, "\\ufefflighting", and its people do not get the real one's folders. `folder create` does the same.
 """
-from field import *
+import json
+
+from harness import CONTROL, VOUCH, expect, play_on_demo, run
 
 
 def test(demo, _):
@@ -17,4 +19,4 @@ def test(demo, _):
     return "the mark was dropped or refused"
 
 
-main(test, devices=1)
+play_on_demo(test, devices=1)

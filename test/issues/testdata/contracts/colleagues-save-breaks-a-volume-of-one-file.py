@@ -4,7 +4,7 @@
 CONTROL=1 leaves that out.
 """
 from boxes import Box
-from field import *
+from harness import CONTROL, expect, given, play_on_demo, until
 
 
 def test(demo, node, colleague):
@@ -20,4 +20,4 @@ def test(demo, node, colleague):
     return "the volume went on"
 
 
-main(test)
+play_on_demo(test)

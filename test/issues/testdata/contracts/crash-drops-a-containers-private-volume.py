@@ -6,8 +6,11 @@ The client crashes, and is started again. In between the job looks at its privat
 to mean that the name is gone, so it unmounts the private volume. What the job goes on writing there reaches every member.
 CONTROL=1 has the same crash, without the look.
 """
+import os
+import signal
+
 from boxes import Box, hand_over
-from field import *
+from harness import CONTROL, expect, given, play_on_demo
 
 
 def test(demo, node, colleague):
@@ -28,4 +31,4 @@ def test(demo, node, colleague):
     return f"what the job wrote stayed private (exit {code} {said})"
 
 
-main(test)
+play_on_demo(test)

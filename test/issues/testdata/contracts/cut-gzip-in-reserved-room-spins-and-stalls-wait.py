@@ -6,8 +6,11 @@ with no mark, and every `vouch wait` on the device fails, blaming "the servers o
 CONTROL=1 has the same cut without the hole. The file takes 1 MiB of disk.
 """
 import gzip
+import os
+import time
+from pathlib import Path
 
-from field import *
+from harness import CONTROL, expect, given, play_on_demo, run, until
 
 SIZE = 16 << 30
 
@@ -37,4 +40,4 @@ def test(demo, ana, ben):
     return facts
 
 
-main(test)
+play_on_demo(test)

@@ -4,9 +4,12 @@
 Not if cp runs in another mount namespace: a container, a Flatpak or snap, or a service with PrivateTmp=. Even with the very same paths,
 the half-changed database reaches everyone with no mark. CONTROL=1 runs the same cp outside.
 """
+import os
 import sqlite3
+import sys
+import time
 
-from field import *
+from harness import CONTROL, expect, given, need, play_on_demo, run
 
 WRITER = """
 import os, sqlite3, sys
@@ -39,4 +42,4 @@ def test(demo, node, colleague):
     return "the colleague has a whole database"
 
 
-main(test)
+play_on_demo(test)

@@ -4,8 +4,11 @@
 An administrator renames the folder. The kernel then unmounts the private volume,
 and what the job goes on writing at the same path reaches every member.
 """
+import os
+import time
+
 from boxes import Box
-from field import *
+from harness import CONTROL, expect, given, play_on_demo, run, until
 
 
 def test(demo, node, colleague):
@@ -30,4 +33,4 @@ def test(demo, node, colleague):
     return f"what the job wrote stayed private (exit {code} {said})"
 
 
-main(test)
+play_on_demo(test)

@@ -5,8 +5,11 @@ ksh93 is among the shells in habits.go, but it joins a pipeline with socketpair(
 replaces everyone's with no mark. CONTROL=1 gives the same line to dash. It needs ksh93 (Debian's ksh93u+m), or $KSH.
 """
 import gzip
+import os
+import shutil
+import time
 
-from field import *
+from harness import CONTROL, expect, given, play_on_demo, run
 
 EXPORT = """#!/usr/bin/python3 -S
 import os, time
@@ -32,4 +35,4 @@ def test(demo, node, colleague):
     return f"the half file stayed: {node.says()}"[:200]
 
 
-main(test)
+play_on_demo(test)

@@ -2,9 +2,11 @@
 """`folder delete` frees a name, and a new folder takes it. /metrics of the leading metadata server then answers 500 to a scraper on
 its machine, for as long as the old folder is kept (90 days). vouch_problems is only there, so no alarm of alerts.yml can fire.
 """
+import time
+import urllib.error
 import urllib.request
 
-from field import *
+from harness import CONTROL, expect, given, play_on_demo, sh, until
 
 HTTP = urllib.request.build_opener(urllib.request.ProxyHandler({}))
 
@@ -36,4 +38,4 @@ def test(demo, ana):
     return "every server gives its metrics"
 
 
-main(test, devices=1)
+play_on_demo(test, devices=1)

@@ -5,8 +5,11 @@ HOW=old: they look for the directory's old name too. CONTROL=1: nothing looks.
 
 The private volume must stay mounted.
 """
+import os
+from pathlib import Path
+
 from boxes import Box
-from field import *
+from harness import CONTROL, expect, given, play_on_demo, until
 
 
 def test(demo, node, colleague):
@@ -45,4 +48,4 @@ def test(demo, node, colleague):
     return "the private volume stayed"
 
 
-main(test)
+play_on_demo(test)

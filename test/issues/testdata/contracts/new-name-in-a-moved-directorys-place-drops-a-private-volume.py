@@ -5,7 +5,7 @@ Or an administrator renames the folder and gives its name to a new one, while th
 The private volume must stay mounted, or what the job writes there is shared. CONTROL=1: nothing takes the old name.
 """
 from boxes import Box
-from field import *
+from harness import CONTROL, expect, play_on_demo
 
 
 def test(demo, node, colleague):
@@ -42,4 +42,4 @@ def test(demo, node, colleague):
     return "the private volume stayed"
 
 
-main(test)
+play_on_demo(test)

@@ -5,7 +5,14 @@ The client crashes, and its files in /dev/shm are lost. A colleague saves the fi
 programs.md#stale: "If that is lost ... it is stale on colleagues' files until it reads them again", so there must be a conflict copy.
 CONTROL=1 runs the same program as the client's own user.
 """
-from field import *
+import os
+import re
+import shutil
+import signal
+import subprocess
+from pathlib import Path
+
+from harness import CONTROL, SYSTEM_PYTHON, alive, expect, given, play_on_demo, until
 
 EDITOR = """
 import sys
@@ -19,17 +26,16 @@ USER = 0 if CONTROL else 54321
 
 
 def restart(node, meanwhile):
-    node.demo.note_shared_memory()
     os.kill(node.pid, signal.SIGKILL)
     given(until(lambda: not alive(node.pid), 30), "the client did not stop")
     meanwhile()
-    node.pid = node.demo.start(*node.argv).pid
+    node.spawn(*node.argv[1:])
     given(until(lambda: node.vouch("status", check=False).returncode == 0 and os.path.isdir(node.shared), 40), "the client did not start")
 
 
 def test(demo, node, colleague):
     given(os.geteuid() == 0, "it needs root")
-    for directory in (demo.dir, demo.dir / "d", node.mount.parent):
+    for directory in (demo.root, demo.root / "d", node.mount.parent):
         directory.chmod(0o711)
     settings = node.state / "device.toml"
     settings.write_text(settings.read_text() + '\nallow_other = true\nowner = "54321:54321"\n')
@@ -52,4 +58,4 @@ def test(demo, node, colleague):
     return f"both saves stand: {sorted(files)}"
 
 
-main(test)
+play_on_demo(test)

@@ -4,10 +4,12 @@
 Each must work like the clean one, or be refused with the cause. Instead the proxy is left out: the device connects directly, and
 `doctor` never mentions a proxy, whether or not the direct way works.
 """
+import os
+import signal
 import socket
 import threading
 
-from field import *
+from harness import CONTROL, expect, play_on_demo
 
 
 def test(demo, ana):
@@ -31,10 +33,10 @@ def test(demo, ana):
     for value in clean if CONTROL else typed:
         asked.clear()
         said = ana.vouch("doctor", check=False, env=others | {"HTTPS_PROXY": value})
-        if not asked and "proxy" not in (said.stdout + said.stderr).replace(str(demo.dir), "").lower():
+        if not asked and "proxy" not in (said.stdout + said.stderr).replace(str(demo.root), "").lower():
             dropped.append(value)
     expect(not dropped, f"the proxy was neither asked nor mentioned for {dropped}")
     return "each was used, or named as the cause"
 
 
-main(test, devices=1)
+play_on_demo(test, devices=1)

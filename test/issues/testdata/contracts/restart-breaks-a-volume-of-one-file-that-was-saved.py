@@ -3,8 +3,10 @@
 
 docs/farms.md: volumes go on. CONTROL=1 leaves the restart out.
 """
+import time
+
 from boxes import Box, hand_over
-from field import *
+from harness import CONTROL, expect, given, play_on_demo, until
 
 
 def test(demo, node, colleague):
@@ -19,4 +21,4 @@ def test(demo, node, colleague):
     return "the volume went on"
 
 
-main(test)
+play_on_demo(test)

@@ -3,8 +3,10 @@
 
 With HOW=edit there is no restart: a colleague appends to the file, with the same result.
 """
+import os
+
 from boxes import Box, hand_over
-from field import *
+from harness import CONTROL, expect, given, play_on_demo, until
 
 
 def test(demo, node, colleague):
@@ -22,4 +24,4 @@ def test(demo, node, colleague):
     return "the volume went on"
 
 
-main(test)
+play_on_demo(test)

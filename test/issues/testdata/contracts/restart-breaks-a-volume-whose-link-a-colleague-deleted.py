@@ -4,7 +4,7 @@
 docs/farms.md: volumes go on. CONTROL=1: the second name is a copy.
 """
 from boxes import Box, hand_over
-from field import *
+from harness import CONTROL, expect, given, play_on_demo, until
 
 
 def test(demo, node, colleague):
@@ -21,4 +21,4 @@ def test(demo, node, colleague):
     return "the volume went on"
 
 
-main(test)
+play_on_demo(test)

@@ -4,8 +4,11 @@
 The client is restarted as `systemctl restart` does it (or, with HOW=edit, a colleague saves the covered file). The kernel then unmounts
 the container's file. The job reads the studio's in its place, with no error, and its next write replaces that for everyone.
 """
+import os
+import time
+
 from boxes import Box, hand_over
-from field import *
+from harness import CONTROL, expect, given, play_on_demo
 
 
 def test(demo, node, colleague):
@@ -30,4 +33,4 @@ def test(demo, node, colleague):
     return "the container kept its own file"
 
 
-main(test)
+play_on_demo(test)

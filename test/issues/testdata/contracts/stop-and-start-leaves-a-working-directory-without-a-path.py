@@ -4,8 +4,13 @@
 A job on the host has its working directory in the mount, over `systemctl stop` and `start`. From then on getcwd fails there for good,
 and with it git, make, realpath and Python's os.path.abspath. CONTROL=1 restarts by SIGHUP.
 """
+import os
+import signal
+import subprocess
+import time
+
 from boxes import hand_over
-from field import *
+from harness import CONTROL, expect, given, play_on_demo
 
 
 def test(demo, node):
@@ -22,4 +27,4 @@ def test(demo, node):
     return "the working directory kept its path"
 
 
-main(test, devices=1)
+play_on_demo(test, devices=1)

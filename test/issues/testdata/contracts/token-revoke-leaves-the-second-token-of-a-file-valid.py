@@ -4,7 +4,7 @@
 The second still enrols machines, which read the group's folders. It would be right to revoke both, or to refuse the input.
 CONTROL=1 gives the two as arguments.
 """
-from field import *
+from harness import CONTROL, VOUCH, expect, play_on_demo, run
 
 
 def test(demo, ana):
@@ -18,4 +18,4 @@ def test(demo, ana):
     return "no token outlasted a revocation that reported success"
 
 
-main(test, devices=1)
+play_on_demo(test, devices=1)

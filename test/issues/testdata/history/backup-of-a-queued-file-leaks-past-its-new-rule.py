@@ -4,7 +4,10 @@
 The rule stops the queued file, and an ignored file's backups, working copies and links stay with it. Nothing of it may leave.
 HOW=link gives it a hard link instead, and HOW=tmp saves it through payroll.csv.tmp. CONTROL=1: the rule is added first.
 """
-from field import *
+import os
+import time
+
+from harness import CONTROL, expect, play_on_demo
 
 EDITS = {"bak": "sed -i.bak s/90000/95000/ payroll.csv", "link": "ln payroll.csv latest.csv",
          "tmp": "sed s/90000/95000/ payroll.csv > payroll.csv.tmp; sleep 1; mv payroll.csv.tmp payroll.csv"}
@@ -20,9 +23,9 @@ def test(demo, dev1, dev2):
     stays = [e["path"] for e in dev1.json("ignored") or []]
     dev1.resume()
     demo.settle()
-    leaked = [(path, data) for path, data in history(dev2) if b"SECRET" in data]
+    leaked = [(path, data) for path, data in dev2.revisions() if b"SECRET" in data]
     expect(not leaked, f"`vouch ignored` listed {stays} before the device resumed, yet dev2 can read {leaked}; dev1's status says {dev1.says()}")
     return "nothing of the ignored file left"
 
 
-main(test)
+play_on_demo(test)

@@ -7,7 +7,7 @@ Nobody else has saved it, so the name must have the last save. CONTROL=1: it doe
 import contextlib
 import os
 
-from field import CONTROL, expect, given, main, save
+from harness import CONTROL, expect, given, play_on_demo, save
 
 
 def test(demo, dev1, dev2):
@@ -27,4 +27,4 @@ def test(demo, dev1, dev2):
     return f"the name has the last save, among {sorted(os.listdir(dev2.shared))}"
 
 
-main(test)
+play_on_demo(test)

@@ -5,8 +5,9 @@ A colleague saves it and then a marker. No fault.
 The program reads the marker and opens the name afresh, so it must get the new revision: the file is no database.
 CONTROL=1: the file is one byte longer.
 """
-import field
-from field import *
+import os
+
+from harness import CONTROL, expect, given, play_on_demo, save, until
 
 
 def last_record(path, mode="rb"):
@@ -35,5 +36,4 @@ def test(demo, dev1, dev2):
     return "a fresh open read the revision that the marker stands for"
 
 
-field.print = lambda line, **options: print(line.replace("PASS:", "RIGHT:", 1).replace("FAIL:", "WRONG:", 1), **options)
-main(test)
+play_on_demo(test)

@@ -4,7 +4,9 @@
 dev2 stays connected. While the marker shows, the files must open at the new revision, or give an error other than ENOENT.
 The download limit stands in for a slow link. CONTROL=1: the disk is not filled.
 """
-from field import *
+import time
+
+from harness import CONTROL, expect, given, play_on_demo, run, until
 
 SIZE = 40 << 20
 
@@ -33,4 +35,4 @@ def test(demo, dev1, dev2):
     return "the marker's files stayed"
 
 
-main(test, small={"dev2/state": "300m"})
+play_on_demo(test, small={"dev2/state": 300})

@@ -4,7 +4,10 @@ renamed to private-2026, and stays on the device. Then the device loses its inde
 
 The file must be kept, or be in quarantine. CONTROL=1: the directory is not renamed.
 """
-from field import *
+import shutil
+import time
+
+from harness import CONTROL, expect, given, play_on_demo
 
 
 def test(demo, dev1, dev2):
@@ -24,4 +27,4 @@ def test(demo, dev1, dev2):
     return "the private file outlasted the index"
 
 
-main(test)
+play_on_demo(test)

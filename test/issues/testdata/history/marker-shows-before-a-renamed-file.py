@@ -4,7 +4,10 @@
 The marker must not show on another device without the renamed file. The upload limit only makes the gap long enough to see.
 CONTROL=1: the next output has another name.
 """
-from field import *
+import os
+import time
+
+from harness import CONTROL, Wrong, given, play_on_demo, save, until
 
 
 def test(demo, dev1, dev2):
@@ -27,4 +30,4 @@ def test(demo, dev1, dev2):
     return "each marker came with the file that was renamed before it"
 
 
-main(test)
+play_on_demo(test)

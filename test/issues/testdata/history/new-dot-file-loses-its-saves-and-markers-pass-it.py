@@ -4,7 +4,10 @@
 Every save must become a revision, and a marker that is written in between must not show without the file.
 NAME=shot.000123 or NAME=temp_log.csv does the same. CONTROL=1: the file is called progress.
 """
-from field import *
+import os
+import time
+
+from harness import CONTROL, expect, play_on_demo, save
 
 
 def test(demo, dev1, dev2):
@@ -18,11 +21,11 @@ def test(demo, dev1, dev2):
             absent.append(time.monotonic())
         time.sleep(0.05)
     demo.settle()
-    kept = {data for _, data in history(dev2) + dev1.quarantined()}
+    kept = {data for _, data in dev2.revisions() + dev1.quarantined()}
     lost = [text for text in saves if text not in kept]
     expect(not lost and not absent, f"{len(lost)} of {len(saves)} fsynced saves of {name} are in no revision and not in quarantine;"
            f" dev2 showed the marker without the file for {absent[-1] - absent[0] if absent else 0:.1f} s; status says {dev1.says()}")
     return "every save is a revision, and the marker came with the file"
 
 
-main(test)
+play_on_demo(test)

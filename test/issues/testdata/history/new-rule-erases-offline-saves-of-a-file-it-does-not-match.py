@@ -4,7 +4,10 @@
 No rule matches report.txt, so each of its saves must become a revision, ahead of the marker that followed them.
 CONTROL=1: the colleague's rule is *.other.
 """
-from field import *
+import os
+import time
+
+from harness import CONTROL, expect, play_on_demo, save
 
 
 def test(demo, dev1, dev2):
@@ -22,7 +25,7 @@ def test(demo, dev1, dev2):
     dev2.wait()
     dev1.resume()
     demo.settle()
-    log = history(dev2)
+    log = dev2.revisions()
     sent = [data for _, data in log]
     lost = [text for text in drafts if text not in sent + [data for _, data in dev1.quarantined()]]
     expect(not lost, f"{len(lost)} of 5 fsynced saves of report.txt are in no revision and not in quarantine; status says {dev1.says()}; the log is {log}")
@@ -30,4 +33,4 @@ def test(demo, dev1, dev2):
     return "every save of report.txt is a revision, ahead of the marker"
 
 
-main(test)
+play_on_demo(test)

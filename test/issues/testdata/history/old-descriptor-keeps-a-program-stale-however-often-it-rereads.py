@@ -4,7 +4,9 @@ Twice, the program then reads the whole file afresh, adds a line and saves it. N
 
 It has read the current content each time, so both lines must be in the file. CONTROL=1: the old descriptor is closed first.
 """
-from field import *
+import time
+
+from harness import CONTROL, expect, given, play_on_demo, save
 
 
 def test(demo, dev1, dev2):
@@ -27,4 +29,4 @@ def test(demo, dev1, dev2):
     return "both lines are in the file, and there is no conflict copy"
 
 
-main(test)
+play_on_demo(test)

@@ -6,32 +6,32 @@ import os
 import subprocess
 import time
 
-from net import Cluster, put, until, verdict
+from harness import CONTROL, Network, eventually, play, save, spread
 
-SIZE, CONTROL = 48 << 20, os.environ.get("CONTROL") == "1"
+SIZE = 48 << 20
 READER = "import hashlib, sys; f = open(sys.argv[1], 'rb'); start = f.read(1 << 20); print(flush=True); print(hashlib.sha256(start + f.read()).hexdigest())"
 
 
-def test():
-    with Cluster(3, metas=1, blocks=3, gateways=1, shards=2) as c:
-        author, arriving, on_demand = c.devs
-        assert on_demand.cmd("evict", on_demand.shared).returncode == 0
-        film, readers = os.urandom(SIZE), {}
-        for dev in arriving, on_demand:
-            dev.slow("20mbit")
-        put(author.shared + "/film", film)
-        for name, dev in ("arriving", arriving), ("on demand", on_demand):
-            assert until(lambda: os.stat(dev.shared + "/film").st_size == SIZE, 60) is not None, "the file did not show"
-            readers[name] = subprocess.Popen(["/usr/bin/python3", "-c", READER, dev.shared + "/film"], stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True)
-        assert all(reader.stdout.readline() == "\n" and reader.poll() is None for reader in readers.values()), "a read is not under way"
-        if not CONTROL:
-            [dev.cut(c.servers + [author]) for dev in (arriving, on_demand)]
-            time.sleep(55)
-        for dev in arriving, on_demand:
-            dev.mend(), dev.slow(None)
-        said = {name: reader.communicate(timeout=120)[0].splitlines()[-1] for name, reader in readers.items()}
-        failed = {name: last for name, last in said.items() if last != hashlib.sha256(film).hexdigest()}
-        return not failed, f"the outage cut these reads: {failed}" if failed else "both reads gave every byte"
+def story(world):
+    c = spread(world, 3, metas=1, blocks=3, gateways=1, shards=2)
+    author, arriving, on_demand = c.devices
+    assert on_demand.vouch("evict", on_demand.shared, check=False).returncode == 0
+    film, readers = os.urandom(SIZE), {}
+    for dev in arriving, on_demand:
+        dev.link.slow("20mbit")
+    save(f"{author.shared}/film", film, sync=False)
+    for name, dev in ("arriving", arriving), ("on demand", on_demand):
+        assert eventually(lambda: os.stat(f"{dev.shared}/film").st_size == SIZE, 60), "the file did not show"
+        readers[name] = subprocess.Popen(["/usr/bin/python3", "-c", READER, f"{dev.shared}/film"], stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True)
+    assert all(reader.stdout.readline() == "\n" and reader.poll() is None for reader in readers.values()), "a read is not under way"
+    if not CONTROL:
+        [dev.link.cut([*c.servers.values(), author]) for dev in (arriving, on_demand)]
+        time.sleep(55)
+    for dev in arriving, on_demand:
+        dev.link.mend(), dev.link.slow(None)
+    said = {name: reader.communicate(timeout=120)[0].splitlines()[-1] for name, reader in readers.items()}
+    failed = {name: last for name, last in said.items() if last != hashlib.sha256(film).hexdigest()}
+    return not failed, f"the outage cut these reads: {failed}" if failed else "both reads gave every byte"
 
 
-verdict(test)
+play(story, kind=Network)

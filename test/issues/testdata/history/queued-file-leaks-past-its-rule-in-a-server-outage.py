@@ -5,7 +5,11 @@ A file "that is only queued, as during a pause or an outage, is stopped by anyon
 HOW=move moves it to an ignored directory instead; with that, ROLE=meta (the metadata servers are down) shows it too.
 CONTROL=1: the same steps in the same outage, on a device that is paused meanwhile.
 """
-from field import *
+import os
+import signal
+import time
+
+from harness import CONTROL, expect, given, play_on_demo
 
 
 def test(demo, dev1, dev2):
@@ -27,9 +31,9 @@ def test(demo, dev1, dev2):
         demo.start(*server["argv"])
     dev1.resume()
     demo.settle()
-    leaked = [(path, data) for path, data in history(dev2) if b"SECRET" in data]
+    leaked = [(path, data) for path, data in dev2.revisions() if b"SECRET" in data]
     expect(not leaked, f"the file was ignored 45 s before the servers came back, yet dev2 can read {leaked}; dev1's status says {dev1.says()}")
     return "the queued file stayed"
 
 
-main(test)
+play_on_demo(test)

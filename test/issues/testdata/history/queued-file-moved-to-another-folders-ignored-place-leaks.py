@@ -3,7 +3,9 @@
 
 A queued file is stopped by a move to an ignored place. CONTROL=1: the ignored directory is in the same folder.
 """
-from field import *
+import time
+
+from harness import CONTROL, expect, given, play_on_demo, until
 
 
 def test(demo, dev1, dev2):
@@ -19,9 +21,9 @@ def test(demo, dev1, dev2):
     time.sleep(3)
     dev1.resume()
     demo.settle()
-    leaked = [(path, data) for path, data in history(dev2) if b"SECRET" in data]
+    leaked = [(path, data) for path, data in dev2.revisions() if b"SECRET" in data]
     expect(not leaked, f"dev2 can read {leaked} with `vouch cat`; dev1's status says {dev1.says()}")
     return "the queued file stayed"
 
 
-main(test)
+play_on_demo(test)

@@ -5,7 +5,10 @@ dev1 publishes a release: mv live previous; mv next live; and a marker. No fault
 Once dev2 shows the marker, live/scene.txt must be the new one. dev2 has not touched that file.
 The upload limit stands in for a slow uplink. CONTROL=1: `cp -r`, which leaves the directory's time alone.
 """
-from field import *
+import os
+import time
+
+from harness import CONTROL, expect, given, play_on_demo, save, until
 
 
 def test(demo, dev1, dev2):
@@ -26,4 +29,4 @@ def test(demo, dev1, dev2):
     return "the marker came with the swapped directories"
 
 
-main(test)
+play_on_demo(test)

@@ -4,7 +4,10 @@
 It never read the colleague's save, so that must stay in the folder. HOW=aside moves the emptied file to an ignored name instead.
 CONTROL=1: it deletes the file without emptying it first.
 """
-from field import *
+import os
+import time
+
+from harness import CONTROL, expect, play_on_demo, save
 
 
 def test(demo, dev1, dev2):
@@ -27,4 +30,4 @@ def test(demo, dev1, dev2):
     return "the colleague's save is still in the folder"
 
 
-main(test)
+play_on_demo(test)

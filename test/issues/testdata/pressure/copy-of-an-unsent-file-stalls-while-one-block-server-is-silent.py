@@ -10,46 +10,50 @@ FAULT=cut (default), pause, kill or none says what befalls the server. MIB sets 
 HOW=offline (default), limit (never offline, but with an upload limit of 20 MiB a second) or quota (never offline: the file
 does not fit its folder's quota, so its author copies it to a folder that has room).
 """
-from rig import *
+import os
+import signal
+import time
+
+from harness import CONTROL, Network, dash, get, play, say, seconds_until, spread
 
 FAULT, HOW, MIB = os.environ.get("FAULT", "cut"), os.environ.get("HOW", "offline"), int(os.environ.get("MIB", 96))
 
 
-def main():
-    with Rig(2, folders=["shared", "delivery"], shards=2) as c:
-        (a, b), out = c.devs, c.blocks[0]
-        new = lambda path: sh(f"head -c {MIB << 20} /dev/urandom > {a.mount}/{path}")
+def story(world):
+    c = spread(world, 2, folders=["shared", "delivery"], shards=2)
+    (a, b), out = c.devices, c.of("block")[0]
+    new = lambda path: dash(f"head -c {MIB << 20} /dev/urandom > {a.mount}/{path}")
 
-        def job(name, copy):
-            """Seconds until the colleague reads the note that follows the two files."""
-            if HOW == "offline":
-                assert a.cmd("pause").returncode == 0
-            new(f"shared/{name}")
-            sh(f"cp {a.shared}/{name} {a.mount}/delivery/{name}") if copy else new(f"delivery/{name}")
-            sh(f"echo ready > {a.mount}/delivery/{name}.txt")
-            if HOW == "offline":
-                time.sleep(2)
-                assert a.cmd("resume").returncode == 0
-            return until(lambda: get(f"{b.mount}/delivery/{name}.txt") == b"ready\n", 100) or 100
+    def job(name, copy):
+        """Seconds until the colleague reads the note that follows the two files."""
+        if HOW == "offline":
+            assert a.vouch("pause", check=False).returncode == 0
+        new(f"shared/{name}")
+        dash(f"cp {a.shared}/{name} {a.mount}/delivery/{name}") if copy else new(f"delivery/{name}")
+        dash(f"echo ready > {a.mount}/delivery/{name}.txt")
+        if HOW == "offline":
+            time.sleep(2)
+            assert a.vouch("resume", check=False).returncode == 0
+        return seconds_until(lambda: get(f"{b.mount}/delivery/{name}.txt") == b"ready\n", 100) or 100
 
-        if FAULT == "cut":
-            out.cut([n for n in c.nodes if n is not out])
-        elif FAULT != "none":
-            out.send({"pause": signal.SIGSTOP, "kill": signal.SIGKILL}[FAULT])
-        if HOW == "limit":
-            assert a.cmd("limit", "--upload", "20MiB").returncode == 0
-        usual = job("first", False)
-        assert usual < 30 and a.wait() and b.wait(), "the machine is too slow to tell"
-        say(f"two different files of {MIB} MiB, and a note: {usual:.1f} s")
-        if HOW == "quota":
-            c.must("folder", "quota", "shared", "1MiB"); time.sleep(3)
-        for attempt in range(3):
-            took = job(f"film{attempt}", not CONTROL)
-            say(f"a file, {'another' if CONTROL else 'its copy'} and a note: {took:.1f} s")
-            if took > 1.5 * usual + 8:
-                return False, f"with one block server of four out, a copy and the note behind it took {took:.0f} s, where new content of that size took {usual:.1f} s"
-            assert a.wait() and b.wait() or HOW == "quota"
-        return True, "saves kept flowing"
+    if FAULT == "cut":
+        world.isolate(out)
+    elif FAULT != "none":
+        out.send({"pause": signal.SIGSTOP, "kill": signal.SIGKILL}[FAULT])
+    if HOW == "limit":
+        assert a.vouch("limit", "--upload", "20MiB", check=False).returncode == 0
+    usual = job("first", False)
+    assert usual < 30 and a.in_sync() and b.in_sync(), "the machine is too slow to tell"
+    say(f"two different files of {MIB} MiB, and a note: {usual:.1f} s")
+    if HOW == "quota":
+        c.must("folder", "quota", "shared", "1MiB"); time.sleep(3)
+    for attempt in range(3):
+        took = job(f"film{attempt}", not CONTROL)
+        say(f"a file, {'another' if CONTROL else 'its copy'} and a note: {took:.1f} s")
+        if took > 1.5 * usual + 8:
+            return False, f"with one block server of four out, a copy and the note behind it took {took:.0f} s, where new content of that size took {usual:.1f} s"
+        assert a.in_sync() and b.in_sync() or HOW == "quota"
+    return True, "saves kept flowing"
 
 
-verdict(main)
+play(story, kind=Network, in_memory=True)

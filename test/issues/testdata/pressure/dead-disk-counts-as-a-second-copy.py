@@ -7,24 +7,26 @@ acknowledged with one disk left in the cluster.
 
 CONTROL=1 kills block1 instead, and the save then queues.
 """
-from core import *
+import time
+
+from harness import CONTROL, Network, dash, disk, kill_disk, play, say, spread, text
 
 
-def main():
-    with Rig(1, shards=2, blocks=3, folders=["shared", "other"], own_disks=["block1"]) as c:
-        a, (one, _, three) = c.devs[0], c.blocks
-        three.kill()
-        sh(f"head -c {12 << 20} /dev/urandom > {a.shared}/film"); assert a.wait()
-        time.sleep(2)
-        one.kill() if CONTROL else kill_disk(one)
-        if not CONTROL:  # So that it knows.
-            b = c.device("dev2", ["other"]); sh(f"echo x > {b.mount}/other/note")
-            assert not b.wait(3), "new content was acknowledged"
-        say("block1 /ready:", ready(one)); say("gateway1 /ready:", ready(c.gateways[0]))
-        sh(f"truncate -s {8 << 20} {a.shared}/film")
-        acked = a.wait(10)
-        say(text(a.cmd("log", a.shared + "/film"))); say("fsck", text(c.admin("fsck", "--json")))
-        return not acked, "the save was acknowledged, though one block server alone has a disk" if acked else "the save queued"
+def story(world):
+    c = spread(world, 1, shards=2, blocks=3, folders=["shared", "other"], prepare=lambda s: s.name == "block1" and disk(s.data, 1500, "ext4"))
+    a, (one, _, three) = c.devices[0], c.of("block")
+    three.kill()
+    dash(f"head -c {12 << 20} /dev/urandom > {a.shared}/film"); assert a.in_sync()
+    time.sleep(2)
+    one.kill() if CONTROL else kill_disk(one.data)
+    if not CONTROL:  # So that it knows.
+        b = c.device("dev2", "other"); dash(f"echo x > {b.mount}/other/note")
+        assert not b.in_sync(3), "new content was acknowledged"
+    say("block1 /ready:", one.why()); say("gateway1 /ready:", c.of("gateway")[0].why())
+    dash(f"truncate -s {8 << 20} {a.shared}/film")
+    acked = a.in_sync(10)
+    say(text(a.vouch("log", f"{a.shared}/film", check=False))); say("fsck", text(c.admin("fsck", "--json", check=False)))
+    return not acked, "the save was acknowledged, though one block server alone has a disk" if acked else "the save queued"
 
 
-verdict(main)
+play(story, kind=Network, in_memory=True)

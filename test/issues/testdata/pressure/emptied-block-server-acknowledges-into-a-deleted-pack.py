@@ -7,22 +7,26 @@ with their bytes on one disk. A metadata server notices the same within a second
 
 CONTROL=1 restarts block1 after the emptying.
 """
-from core import *
+import os
+import subprocess
+import time
+
+from harness import CONTROL, Network, dash, play, say, spread
 
 
-def main():
-    with Rig(1, shards=2, blocks=3) as c:
-        a, (one, _, three) = c.devs[0], c.blocks
-        sh(f"echo first > {a.shared}/old"); assert a.wait(); time.sleep(3)
-        sh(f"rm -rf {one.dir}/*")
-        if CONTROL: one.kill(); one.start()
-        time.sleep(int(os.environ.get("WAIT", 10)))
-        say("block1 /ready:", ready(one), "cluster status:", c.health())
-        three.kill(signal.SIGTERM)
-        sh(f"echo ACKNOWLEDGED > {a.shared}/work")
-        if not a.wait(10): return True, "the save queued"
-        has = [s.name for s in c.blocks if subprocess.run(["grep", "-rqF", "ACKNOWLEDGED", s.dir]).returncode == 0]
-        return len(has) >= 2, f"the acknowledged save is on the disks of {has}"
+def story(world):
+    c = spread(world, 1, shards=2, blocks=3)
+    a, (one, _, three) = c.devices[0], c.of("block")
+    dash(f"echo first > {a.shared}/old"); assert a.in_sync(); time.sleep(3)
+    dash(f"rm -rf {one.data}/*")
+    if CONTROL: one.kill(); one.start().ready()
+    time.sleep(int(os.environ.get("WAIT", 10)))
+    say("block1 /ready:", one.why(), "cluster status:", c.health())
+    three.stop()
+    dash(f"echo ACKNOWLEDGED > {a.shared}/work")
+    if not a.in_sync(10): return True, "the save queued"
+    has = [s.name for s in c.of("block") if subprocess.run(["grep", "-rqF", "ACKNOWLEDGED", s.data]).returncode == 0]
+    return len(has) >= 2, f"the acknowledged save is on the disks of {has}"
 
 
-verdict(main)
+play(story, kind=Network, in_memory=True)

@@ -3,10 +3,12 @@
 replaced. When the device connects, the original must come back (MV4), and its later saves must leave (O5, M1).
 CONTROL=1 leaves out the purge. CASE=refill saves a new file under the moved one's name, CASE=rmdir removes its directory,
 and CASE=edit has a colleague edit the other file first. With IDLE=1 nothing is saved later, and with the last two `wait` then exits 0 while the devices differ."""
-import os, shutil, subprocess, time
-from cluster import Cluster
-from verdict import CONTROL, run
-from vlib import Child, get, put, say
+import os
+import shutil
+import subprocess
+import time
+
+from harness import CONTROL, Cluster, forked, get, play, save, say
 
 CASE = os.environ.get("CASE", "refill")
 
@@ -15,34 +17,35 @@ def files(top):
     return {os.path.relpath(f"{at}/{n}", top): get(f"{at}/{n}").decode() for at, _, names in os.walk(top) for n in names}
 
 
-def check():
-    with Cluster(blocks=3, shards=2, folders=("work", "done")) as c:
-        a, b = c.device("dev1"), c.device("dev2")
-        os.mkdir(a.mount + "/work/job")
-        Child(put, a.mount + "/work/job/report", b"the new report", True).result()
-        Child(put, a.mount + "/done/report", b"an old report with a password", True).result()
-        assert a.wait(30) is not None and b.wait(30) is not None
-        a.cmd("pause")
-        subprocess.run(["mv", a.mount + "/work/job/report", a.mount + "/done/report"], check=True)
-        time.sleep(1)
-        if CASE == "refill":
-            Child(put, a.mount + "/work/job/report", b"the next report", True).result()
-        elif CASE == "rmdir":
-            shutil.rmtree(a.mount + "/work/job")
-        elif CASE == "edit":
-            Child(lambda: put(b.mount + "/done/report", get(b.mount + "/done/report") + b", edited", True)).result(); b.wait(30)
-        time.sleep(1)
-        CONTROL or c.must("purge", "done/report", "--yes")
-        a.cmd("resume")
-        time.sleep(3)
-        os.environ.get("IDLE") or Child(put, a.mount + "/work/later", b"saved afterwards", True).result()
-        waited = a.cmd("wait", "--timeout", "25s")
-        b.wait(30)
-        here, there = files(a.mount), files(b.mount)
-        say("wait:", waited.returncode, waited.stderr.decode(), "\ndev1:", here, "\ndev2:", there, "\nholdups:", a.status().get("holdups"))
-        if here != there:
-            a.kill(); a.start(); say("after a restart, wait:", a.wait(10), b.wait(10), files(a.mount), files(b.mount))
-        return here == there and not waited.returncode, f"wait exits {waited.returncode}, and the devices {'agree' if here == there else 'differ'}"
+def story(world):
+    c = Cluster(world, "c").start()
+    c.must("folder", "create", "work", "done")
+    a, b = c.device("dev1", "work", "done"), c.device("dev2", "work", "done")
+    os.mkdir(f"{a.mount}/work/job")
+    forked(save, f"{a.mount}/work/job/report", b"the new report")
+    forked(save, f"{a.mount}/done/report", b"an old report with a password")
+    assert a.in_sync(30) and b.in_sync(30)
+    a.vouch("pause")
+    subprocess.run(["mv", f"{a.mount}/work/job/report", f"{a.mount}/done/report"], check=True)
+    time.sleep(1)
+    if CASE == "refill":
+        forked(save, f"{a.mount}/work/job/report", b"the next report")
+    elif CASE == "rmdir":
+        shutil.rmtree(f"{a.mount}/work/job")
+    elif CASE == "edit":
+        forked(lambda: save(f"{b.mount}/done/report", get(f"{b.mount}/done/report") + b", edited")); b.wait(30)
+    time.sleep(1)
+    CONTROL or c.must("purge", "done/report", "--yes")
+    a.vouch("resume")
+    time.sleep(3)
+    os.environ.get("IDLE") or forked(save, f"{a.mount}/work/later", b"saved afterwards")
+    waited = a.vouch("wait", "--timeout", "25s", check=False)
+    b.wait(30)
+    here, there = files(a.mount), files(b.mount)
+    say("wait:", waited.returncode, waited.stderr, "\ndev1:", here, "\ndev2:", there, "\nholdups:", a.status().get("holdups"))
+    if here != there:
+        a.kill(); a.start(); say("after a restart, wait:", a.in_sync(10), b.in_sync(10), files(a.mount), files(b.mount))
+    return here == there and not waited.returncode, f"wait exits {waited.returncode}, and the devices {'agree' if here == there else 'differ'}"
 
 
-run(check)
+play(story, limit=170)

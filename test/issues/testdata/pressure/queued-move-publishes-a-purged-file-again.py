@@ -1,32 +1,35 @@
 #!/usr/bin/env python3
 """A laptop that is offline moves a file, and an administrator then purges that file. When the laptop connects it must drop the file (SE5).
 CASE=over renames it over another file of the folder, and CASE=folder moves it to another folder. CONTROL=1 renames it to a free name."""
-import json, os, subprocess, time
-from cluster import Cluster
-from verdict import CONTROL, run
-from vlib import Child, get, put, say
+import json
+import os
+import subprocess
+import time
+
+from harness import CONTROL, Cluster, forked, get, play, save, say
 
 TO = "hr/renamed.csv" if CONTROL else {"over": "hr/staff.csv", "folder": "everyone/payroll.csv"}[os.environ.get("CASE", "over")]
 
 
-def check():
+def story(world):
     secret = b"salary " + os.urandom(3000)
-    with Cluster(blocks=3, shards=2, folders=("hr", "everyone")) as c:
-        a, b = c.device("dev1"), c.device("dev2")
-        Child(put, b.mount + "/hr/payroll.csv", secret, True).result()
-        Child(put, b.mount + "/hr/staff.csv", b"names", True).result()
-        assert b.wait(30) is not None and a.wait(30) is not None
-        a.cmd("pause")
-        subprocess.run(["mv", a.mount + "/hr/payroll.csv", f"{a.mount}/{TO}"], check=True)
-        time.sleep(1)
-        said = json.loads(c.must("purge", "hr/payroll.csv", "--yes", "--json"))
-        c.must("gc")
-        a.cmd("resume")
-        assert a.wait(30) is not None and b.wait(30) is not None
-        c.must("gc")
-        found = [os.path.relpath(f"{at}/{n}", c.root) for top in (a.mount, b.mount) for at, _, names in os.walk(top) for n in names if get(f"{at}/{n}") == secret]
-        say("purge said", said, "\nstatus of dev1:", a.brief())
-        return not found, f"the purged bytes are in {found or 'no mount'}"
+    c = Cluster(world, "c").start()
+    c.must("folder", "create", "hr", "everyone")
+    a, b = c.device("dev1", "hr", "everyone"), c.device("dev2", "hr", "everyone")
+    forked(save, f"{b.mount}/hr/payroll.csv", secret)
+    forked(save, f"{b.mount}/hr/staff.csv", b"names")
+    assert b.in_sync(30) and a.in_sync(30)
+    a.vouch("pause")
+    subprocess.run(["mv", f"{a.mount}/hr/payroll.csv", f"{a.mount}/{TO}"], check=True)
+    time.sleep(1)
+    said = json.loads(c.must("purge", "hr/payroll.csv", "--yes", "--json"))
+    c.must("gc")
+    a.vouch("resume")
+    assert a.in_sync(30) and b.in_sync(30)
+    c.must("gc")
+    found = [os.path.relpath(f"{at}/{n}", world.root) for top in (a.mount, b.mount) for at, _, names in os.walk(top) for n in names if get(f"{at}/{n}") == secret]
+    say("purge said", said, "\nstatus of dev1:", a.status())
+    return not found, f"the purged bytes are in {found or 'no mount'}"
 
 
-run(check)
+play(story, limit=170)

@@ -6,18 +6,21 @@ so, but `cluster status` calls every server ok and exits 0, and every `vouch_pro
 
 CONTROL=1 cuts them off from the metadata servers too, which is reported. GATEWAYS=1 cuts only one.
 """
-from core import *
+import os
+import time
+
+from harness import CONTROL, Network, dash, play, say, spread, text
 
 
-def main():
-    with Rig(2, shards=2) as c:
-        a, cut = c.devs[0], c.gateways[:int(os.environ.get("GATEWAYS", 2))]
-        [g.cut(c.blocks + c.metas * CONTROL) for g in cut]
-        sh(f"echo work > {a.shared}/f")
-        say("wait:", text(a.cmd("wait", "--timeout", os.environ.get("WAIT", "25") + "s"))[:300]); time.sleep(6)
-        say("/ready:", [ready(g) for g in cut])
-        r = c.admin("cluster", "status"); say(text(r))
-        return r.returncode == 1, f"with {len(cut)} of 2 gateways cut off from every block server, `cluster status` exits {r.returncode}, and vouch_problems adds up to {metric(c.metas[0], 'vouch_problems'):.0f}"
+def story(world):
+    c = spread(world, 2, shards=2)
+    a, cut = c.devices[0], c.of("gateway")[:int(os.environ.get("GATEWAYS", 2))]
+    [g.link.cut(c.of("block") + c.of("meta") * CONTROL) for g in cut]
+    dash(f"echo work > {a.shared}/f")
+    say("wait:", text(a.vouch("wait", "--timeout", os.environ.get("WAIT", "25") + "s", check=False))[:300]); time.sleep(6)
+    say("/ready:", [g.why() for g in cut])
+    r = c.admin("cluster", "status", check=False); say(text(r))
+    return r.returncode == 1, f"with {len(cut)} of 2 gateways cut off from every block server, `cluster status` exits {r.returncode}, and vouch_problems adds up to {c.of('meta')[0].metric('vouch_problems'):.0f}"
 
 
-verdict(main)
+play(story, kind=Network, in_memory=True)

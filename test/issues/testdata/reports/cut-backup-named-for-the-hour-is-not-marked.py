@@ -4,8 +4,10 @@
 CONTROL=1: the job runs at a quarter past.
 """
 import gzip
+import os
+import time
 
-from field import *
+from harness import CONTROL, expect, play_on_demo, run
 from saves import state
 
 
@@ -21,4 +23,4 @@ def test(demo, a, b):
     return "both cut archives were marked"
 
 
-main(test)
+play_on_demo(test)

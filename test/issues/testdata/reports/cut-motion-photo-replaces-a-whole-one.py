@@ -3,7 +3,7 @@
 
 CONTROL=1: the box is named free.
 """
-from field import *
+from harness import CONTROL, need, play_on_demo, sh
 from saves import expect_cut_files_noticed
 
 
@@ -16,4 +16,4 @@ def test(demo, a, b):
     return expect_cut_files_noticed(demo, a, b, {"motion.avif": (whole, whole[:len(whole) // 2])})
 
 
-main(test)
+play_on_demo(test)

@@ -3,7 +3,9 @@
 
 CONTROL=1: tar's default format, with no label.
 """
-from field import *
+import os
+
+from harness import CONTROL, need, play_on_demo, run
 from saves import expect_cut_files_noticed
 
 
@@ -18,4 +20,4 @@ def test(demo, a, b):
     return expect_cut_files_noticed(demo, a, b, cases)
 
 
-main(test)
+play_on_demo(test)

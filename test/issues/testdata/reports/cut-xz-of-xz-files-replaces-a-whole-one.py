@@ -7,7 +7,7 @@ import gzip
 import lzma
 import random
 
-from field import *
+from harness import CONTROL, need, play_on_demo, sh
 from saves import expect_cut_files_noticed
 
 
@@ -22,4 +22,4 @@ def test(demo, a, b):
     return expect_cut_files_noticed(demo, a, b, {f"logs{i}.tar.xz": (whole, whole[:i << 18]) for i in range(1, 13)})
 
 
-main(test)
+play_on_demo(test)

@@ -4,9 +4,11 @@ Once the first piece shows its format, it is held for replacing a "whole" file: 
 
 After https://github.com/qbittorrent/qBittorrent/issues/6577. CONTROL=1: the file has no known format.
 """
+import os
+import sys
 import zipfile
 
-from field import *
+from harness import CONTROL, digest, expect, play_on_demo, run
 
 DOWNLOAD = """import os,random,sys,time
 source,name=sys.argv[1:]; size=os.path.getsize(source); piece=4<<20
@@ -32,4 +34,4 @@ def test(demo, a, b):
     return f"the archive synced, and quarantine has {len(aside)} items"
 
 
-main(test)
+play_on_demo(test)

@@ -3,10 +3,14 @@
 
 CONTROL=1: the same program writes half a text.
 """
+import os
 import struct
+import sys
+import time
 import zlib
+from pathlib import Path
 
-from field import *
+from harness import CONTROL, expect, need, play_on_demo, run
 from saves import state
 
 WRITE = """import sys,time
@@ -45,4 +49,4 @@ def test(demo, a, b):
     return "each half file was held or marked"
 
 
-main(test)
+play_on_demo(test)

@@ -4,8 +4,9 @@
 CONTROL=1: there is no rule.
 """
 import gzip
+import os
 
-from field import *
+from harness import CONTROL, expect, play_on_demo, until
 from saves import state
 
 
@@ -22,4 +23,4 @@ def test(demo, a, b):
     return "both cut archives were marked"
 
 
-main(test)
+play_on_demo(test)

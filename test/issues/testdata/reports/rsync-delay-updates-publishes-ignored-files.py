@@ -3,7 +3,7 @@
 
 After https://github.com/adobe/node-smb-server/issues/11. CONTROL=1: without --delay-updates.
 """
-from field import *
+from harness import CONTROL, Wrong, given, need, play_on_demo, sh
 
 
 def test(demo, a, b):
@@ -24,4 +24,4 @@ def test(demo, a, b):
     return "the ignored file is in no revision"
 
 
-main(test)
+play_on_demo(test)

@@ -4,8 +4,9 @@
 CONTROL=1: zstd compresses it, as one frame.
 """
 import struct
+import subprocess
 
-from field import *
+from harness import CONTROL, given, need, play_on_demo
 from saves import expect_whole_files_sync
 
 
@@ -22,4 +23,4 @@ def test(demo, a, b):
     return expect_whole_files_sync(demo, a, b, {"shot.blend.zst": (pack(scene(1), "zstd"), packed)})
 
 
-main(test)
+play_on_demo(test)

@@ -3,7 +3,7 @@
 
 CONTROL=1: the directories have other names.
 """
-from field import *
+from harness import CONTROL, need, play_on_demo, sh
 from saves import expect_whole_files_sync
 
 
@@ -16,4 +16,4 @@ def test(demo, a, b):
     return expect_whole_files_sync(demo, a, b, cases)
 
 
-main(test)
+play_on_demo(test)

@@ -3,7 +3,7 @@
 
 CONTROL=1: that line comes second.
 """
-from field import *
+from harness import CONTROL, play_on_demo
 from saves import expect_whole_files_sync
 
 
@@ -12,4 +12,4 @@ def test(demo, a, b):
     return expect_whole_files_sync(demo, a, b, {name: (rest, rest + line if CONTROL else line + rest) for name, (line, rest) in texts.items()})
 
 
-main(test)
+play_on_demo(test)

@@ -5,7 +5,9 @@ A service is handed open files through a Unix socket. It reads all of a ledger, 
 updates another. The service has read the current bytes, yet its write swaps them for its own earlier revision, as a conflict copy.
 CONTROL=1: the service is handed the path, and opens the file itself.
 """
-from field import *
+import sys
+
+from harness import CONTROL, expect, given, play_on_demo, run, until
 
 SERVICE = """import os,socket,sys
 s=socket.socket(socket.AF_UNIX); s.bind('socket'); s.listen()
@@ -39,4 +41,4 @@ def test(demo, a, b):
     return "the update stands, on top of the colleague's"
 
 
-main(test)
+play_on_demo(test)

@@ -3,7 +3,11 @@
 
 CONTROL=1: nobody locks them.
 """
-from oplib import *
+import os
+import subprocess
+import time
+
+from harness import CONTROL, Cluster, given, play
 
 
 def sh(device, script):
@@ -12,7 +16,7 @@ def sh(device, script):
 
 def settle(*devices):
     for d in devices * 2:
-        need(d.wait(), f"{d.name} is not in sync: {d.said}")
+        given(d.in_sync(), f"{d.name} is not in sync: {d.said}")
 
 
 def story(world):
@@ -26,17 +30,17 @@ def story(world):
     for verb in () if CONTROL else ("lock", "unlock"):
         settle(ana, ben)
         for w in ways:
-            need(ben.cmd(verb, f"{ben.shared}/{w}").returncode == 0, verb)
+            given(ben.vouch(verb, f"{ben.shared}/{w}", check=False).returncode == 0, verb)
         settle(ana, ben)
         sh(ana, "ls -l")
     time.sleep(2)
     sh(ana, "; ".join(f"cat {w}; echo second draft > {w}" for w in ways))
     settle(ana, ben)
     for w, script in ways.items():
-        need(sh(ana, script.replace("F", w)).returncode == 0, w)
+        given(sh(ana, script.replace("F", w)).returncode == 0, w)
     settle(ana, ben)
     modes = {w: [oct(os.stat(f"{d.shared}/{w}").st_mode)[-3:] for d in (ana, ben)] for w in ways}
     return all(m == ["444"] * 2 for m in modes.values()), f"chmod exited 0, and the modes on both devices are {modes}; problems: {ana.status()['problems']}"
 
 
-main(story)
+play(story)

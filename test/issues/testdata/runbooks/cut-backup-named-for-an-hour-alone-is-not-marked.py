@@ -4,7 +4,11 @@
 CONTROL=1: the job runs at a quarter past.
 """
 import gzip
-from oplib import *
+import os
+import subprocess
+import time
+
+from harness import CONTROL, Cluster, given, play
 
 
 def sh(device, script):
@@ -13,14 +17,14 @@ def sh(device, script):
 
 def settle(*devices):
     for d in devices * 2:
-        need(d.wait(), f"{d.name} is not in sync: {d.said}")
+        given(d.in_sync(), f"{d.name} is not in sync: {d.said}")
 
 
 def story(world):
     c = Cluster(world, "c", metas=1, blocks=3, shards=1).start()
     c.must("folder", "create", "shared")
     ana = c.device("ana")
-    open(world.root + "/cut", "wb").write(gzip.compress(os.urandom(1 << 20))[:256 << 10])
+    open(f"{world.root}/cut", "wb").write(gzip.compress(os.urandom(1 << 20))[:256 << 10])
     names = [stem + ("15" if CONTROL else "00") for stem in ("site.tgz-03-", "db.sql.gz.Mon-03h", "db.sql.gz.9Jan-03.")]
     sh(ana, "; ".join(f"cp {world.root}/cut {name}" for name in names))
     time.sleep(2.5)
@@ -29,4 +33,4 @@ def story(world):
     return not bare, f"cut archives that synced with no mark: {bare}"
 
 
-main(story)
+play(story)

@@ -2,7 +2,10 @@
 """After a restore, `cluster status` exits 1 over the quota of a deleted folder, which no command on that folder can remove.
 
 A repeated `folder delete` ends the grants but not the quota. CONTROL=1 deletes the folder before the backup."""
-from rblib import *
+import json
+import os
+
+from harness import CONTROL, Cluster, eventually, given, play, put, settle
 
 
 def story(w):
@@ -10,18 +13,18 @@ def story(w):
     c.must("folder", "create", "shared")
     c.must("folder", "quota", "shared", "1MiB")
     ana = c.device("ana")
-    put(ana.shared + "/full.bin", os.urandom(1_000_000))
+    put(f"{ana.shared}/full.bin", os.urandom(1_000_000))
     settle(ana)
     steps = [c.back_up, lambda: c.must("folder", "delete", "shared", "--yes")]
     for step in steps[::-1] if CONTROL else steps:
         step()
-    need(until(lambda: c.admin("cluster", "status").returncode == 0, 15, 1), "unhealthy before the restore")
+    given(eventually(lambda: c.admin("cluster", "status", check=False).returncode == 0, 15, 1), "unhealthy before the restore")
     new = c.successor().load().open()
-    if until(lambda: new.admin("cluster", "status").returncode == 0, 15, 1):
+    if eventually(lambda: new.admin("cluster", "status", check=False).returncode == 0, 15, 1):
         return True, "the cluster is healthy"
-    counts = {k: v for k, v in json.loads(new.admin("cluster", "status", "--json").stdout)["counts"].items() if v}
-    need("near_quota_folders" in counts, f"unhealthy for another reason: {counts}")
-    return False, f"cluster status exits 1 with {counts}; 'folder quota shared none' says: {new.admin('folder', 'quota', 'shared', 'none').stderr.strip()}"
+    counts = {k: v for k, v in json.loads(new.admin("cluster", "status", "--json", check=False).stdout)["counts"].items() if v}
+    given("near_quota_folders" in counts, f"unhealthy for another reason: {counts}")
+    return False, f"cluster status exits 1 with {counts}; 'folder quota shared none' says: {new.admin('folder', 'quota', 'shared', 'none', check=False).stderr.strip()}"
 
 
-main(story)
+play(story)

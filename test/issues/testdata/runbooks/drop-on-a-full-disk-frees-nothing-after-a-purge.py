@@ -4,9 +4,11 @@
 A small file was purged once. Later the disk is filled by another program, and the older backups, with 150 MiB that nothing else needs, are dropped.
 CONTROL=1: the file is deleted and not purged.
 """
-import os, sys
-sys.path.append(os.path.join(os.path.dirname(os.path.abspath(__file__)), "..", "conceded"))
-from scenes import *
+import os
+import shutil
+import subprocess
+
+from harness import CONTROL, VOUCH, disk, fill, play, put, settle, small
 
 
 def story(w):
@@ -15,12 +17,12 @@ def story(w):
     ana = c.device("ana")
     for i in range(34):
         put(f"{ana.shared}/plate{i}", os.urandom(1 << 20))
-    put(ana.shared + "/notes", os.urandom(1 << 20)), settle(ana)
+    put(f"{ana.shared}/notes", os.urandom(1 << 20)), settle(ana)
     c.back_up()
-    ana.sh("rm shared/notes") if CONTROL else c.must("purge", "shared/notes", "--yes")
-    put(ana.shared + "/cache", os.urandom(150 << 20)), settle(ana)
+    ana.dash("rm shared/notes") if CONTROL else c.must("purge", "shared/notes", "--yes")
+    put(f"{ana.shared}/cache", os.urandom(150 << 20)), settle(ana)
     c.back_up()
-    ana.sh("rm shared/cache"), settle(ana), c.must("folder", "drop-history", "shared", "--yes")
+    ana.dash("rm shared/cache"), settle(ana), c.must("folder", "drop-history", "shared", "--yes")
     c.back_up()
     fill(w.backups, int(os.environ.get("LEAVE", 0)) << 20)
     said = []
@@ -30,4 +32,4 @@ def story(w):
     return said[-1][0] == 0 and said[-1][2] > 100, f"three drops gave (exit, words, MiB free): {said}"
 
 
-main(story)
+play(story)

@@ -4,14 +4,14 @@
 Ana saves two files and closes her laptop. Every server goes back to before that. Ben saves one file a few times, and the history is dropped.
 Ana's position has then expired, nothing contradicts it, and her client takes her files for deleted: no sending again, no quarantine,
 no alarm. CONTROL=1 leaves out the drop-history."""
-from rblib import *
+from harness import CONTROL, Cluster, play, put, say, settle
 
 
 def story(w):
     c = Cluster(w, "cluster").start()
     c.must("folder", "create", "shared")
     ana, ben = c.device("ana"), c.device("ben")
-    put(ana.shared + "/old.txt", "yesterday")
+    put(f"{ana.shared}/old.txt", "yesterday")
     settle(ana, ben)
     ben.stop()
     c.snapshot()
@@ -24,16 +24,16 @@ def story(w):
     c.must("decisions", "repeat")
     ben.start()
     for i in range(4):
-        put(ben.shared + "/log.txt", f"Ben's save {i}")
+        put(f"{ben.shared}/log.txt", f"Ben's save {i}")
         settle(ben)
     if not CONTROL:
-        c.admin("folder", "drop-history", "shared", "--yes")  # It may refuse.
+        c.admin("folder", "drop-history", "shared", "--yes", check=False)  # It may refuse.
     settle(ana.start(), ben)
     got, aside = ben.tree(), [open(q["file"]).read() for q in ana.quarantine()]
     say("ana:", ana.tree(), "quarantine:", aside)
-    say(ana.cmd("status").stdout, "cluster status exits", c.admin("cluster", "status").returncode)
+    say(ana.vouch("status", check=False).stdout, "cluster status exits", c.admin("cluster", "status", check=False).returncode)
     gone = sorted(name for name, text in work.items() if text not in [*got.values(), *aside])
     return not gone, f"Ana's saves of {gone} are in no folder, history or quarantine" if gone else "Ana's work is kept"
 
 
-main(story)
+play(story)

@@ -1,6 +1,8 @@
 #!/usr/bin/env python3
 """After a backup, ana edits a file, and ben appends to it on demand. After a restore he connects, and she, who alone has her block, only once he is done."""
-from rblib import *
+import os
+
+from harness import Cluster, brief, given, play, put, settle
 
 
 def story(w):
@@ -9,24 +11,24 @@ def story(w):
     ana, ben = c.device("ana"), c.device("ben")
     old = os.urandom(9 << 20)
     whole = {"cut": brief(b"ana" + old[3:] + b"ben")}
-    put(ana.shared + "/cut", old)
+    put(f"{ana.shared}/cut", old)
     settle(ana, ben)
-    need(ben.cmd("evict", "shared").returncode == 0, "evict failed")
+    given(ben.vouch("evict", "shared", check=False).returncode == 0, "evict failed")
     c.back_up()
-    ana.sh("printf ana | dd of=shared/cut conv=notrunc status=none")
+    ana.dash("printf ana | dd of=shared/cut conv=notrunc status=none")
     settle(ana, ben)
-    ben.sh("printf ben >>shared/cut")
+    ben.dash("printf ben >>shared/cut")
     settle(ben, ana)
-    ana.cmd("pause")
+    ana.vouch("pause", check=False)
     c.successor().load().open()
     settle(ben)
-    ana.cmd("resume")
+    ana.vouch("resume", check=False)
     settle(ana, ben)
     if ana.tree() == whole:
         return True, "the edit was sent again"
-    said = ben.cmd("quarantine", "restore", ben.quarantine()[0]["id"]).stderr
+    said = ben.vouch("quarantine", "restore", ben.quarantine()[0]["id"], check=False).stderr
     settle(ben, ana)
     return False, "it came back only with `quarantine restore`" if ana.tree() == whole else f"it is lost: {said}"
 
 
-main(story)
+play(story)

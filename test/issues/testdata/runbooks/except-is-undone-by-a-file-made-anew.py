@@ -3,7 +3,7 @@
 
 A folder is emptied by mistake. Ben starts a file anew under an old name. The cluster is restored without that order, and Ben's client
 then sends a deletion of Ana's file that nobody made, with no conflict copy and no notice. CONTROL=1 gives Ben's file another name."""
-from rblib import *
+from harness import CONTROL, Cluster, play, put, say, settle
 
 
 def story(w):
@@ -24,9 +24,9 @@ def story(w):
     settle(ana, ben)
     got = new.device("cleo").tree()
     say("folder:", got)
-    say(ana.cmd("log", ana.shared).stdout, ana.cmd("status").stdout, ben.cmd("status").stdout, ben.cmd("conflicts").stdout)
+    say(ana.vouch("log", ana.shared, check=False).stdout, ana.vouch("status", check=False).stdout, ben.vouch("status", check=False).stdout, ben.vouch("conflicts", check=False).stdout)
     gone = sorted(name for name, text in work.items() if text not in got.values())
     return not gone, f"the restored {gone} were deleted by ben's client, with no conflict copy" if gone else "all of the restored content is in the folder"
 
 
-main(story)
+play(story)

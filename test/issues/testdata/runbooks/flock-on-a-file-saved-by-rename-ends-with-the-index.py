@@ -3,7 +3,12 @@
 
 CONTROL=1: it was saved in place. STOP=1: the client is stopped in order.
 """
-from oplib import *
+import os
+import shutil
+import subprocess
+import time
+
+from harness import CONTROL, Cluster, given, play
 
 
 def sh(device, script):
@@ -12,7 +17,7 @@ def sh(device, script):
 
 def settle(*devices):
     for d in devices * 2:
-        need(d.wait(), f"{d.name} is not in sync: {d.said}")
+        given(d.in_sync(), f"{d.name} is not in sync: {d.said}")
 
 
 def story(world):
@@ -22,19 +27,19 @@ def story(world):
     for script in "echo 1 > jobs.txt", "echo 2 > jobs.txt" if CONTROL else "sed -i s/1/2/ jobs.txt":
         sh(ana, script)
         settle(ana)
-    job = subprocess.Popen(["flock", "-F", ana.shared + "/jobs.txt", "sleep", "60"], cwd="/")
+    job = subprocess.Popen(["flock", "-F", f"{ana.shared}/jobs.txt", "sleep", "60"], cwd="/")
     try:
         time.sleep(1)
         settle(ana)
-        need(sh(ana, "flock -n jobs.txt true").returncode, "the lock was not taken")
+        given(sh(ana, "flock -n jobs.txt true").returncode, "the lock was not taken")
         ana.stop() if os.environ.get("STOP") else ana.kill()
-        shutil.rmtree(ana.state + "/index")
+        shutil.rmtree(f"{ana.state}/index")
         settle(ana.start())
-        need(job.poll() is None and os.path.exists(ana.shared + "/jobs.txt"), "the job or its file has gone")
+        given(job.poll() is None and os.path.exists(f"{ana.shared}/jobs.txt"), "the job or its file has gone")
         second = sh(ana, "flock -n jobs.txt true").returncode == 0
         return not second, f"a second job {'gets' if second else 'is refused'} the lock that the first holds"
     finally:
         job.kill()
 
 
-main(story)
+play(story)

@@ -3,7 +3,10 @@
 
 CONTROL=1: she keeps a copy.
 """
-from oplib import *
+import subprocess
+import time
+
+from harness import CONTROL, Cluster, given, play
 
 
 def sh(device, script):
@@ -12,7 +15,7 @@ def sh(device, script):
 
 def settle(*devices):
     for d in devices * 2:
-        need(d.wait(), f"{d.name} is not in sync: {d.said}")
+        given(d.in_sync(), f"{d.name} is not in sync: {d.said}")
 
 
 def story(world):
@@ -20,12 +23,12 @@ def story(world):
     c.must("folder", "create", "shared")
     ana, ben = c.device("ana"), c.device("ben")
     for d, script in (ana, "echo 1 > data"), (ben, "cat data; echo 2 > data"), (ana, "cp data kept" if CONTROL else "ln data kept"), (ben, "cat data; echo 3 > data"):
-        need(sh(d, script).returncode == 0, script)
+        given(sh(d, script).returncode == 0, script)
         settle(ana, ben)
         time.sleep(1.5)
-    need(sh(ana, "cat data kept").stdout == "3\n2\n", "the two names were not parted")
+    given(sh(ana, "cat data kept").stdout == "3\n2\n", "the two names were not parted")
     free = sh(ana, "flock data flock -w 3 kept true").returncode == 0
     return free, f"the files have other bytes and the inodes {sh(ana, 'stat -c %i data kept').stdout.split()}; a flock on one {'leaves the other free' if free else 'blocks the other'}"
 
 
-main(story)
+play(story)

@@ -3,7 +3,10 @@
 
 An interrupted drop has removed the old backup's manifest and nothing else, and is run again. CONTROL=1: there was none.
 """
-from rblib import *
+import os
+import subprocess
+
+from harness import CONTROL, VOUCH, Cluster, dash, given, play, put, settle
 
 SECRET = "hunter2-is-the-password"
 
@@ -14,7 +17,7 @@ def story(w):
     ana = c.device("ana")
     for i in range(31):
         put(f"{ana.shared}/frame{i}", os.urandom(1 << 20))
-    put(ana.shared + "/notes", SECRET.encode() + os.urandom((1 << 20) - len(SECRET))), settle(ana)
+    put(f"{ana.shared}/notes", SECRET.encode() + os.urandom((1 << 20) - len(SECRET))), settle(ana)
     c.back_up()
     c.must("purge", "shared/notes", "--yes")
     c.back_up()
@@ -22,9 +25,9 @@ def story(w):
     manifest = next(os.path.join(w.backups, d, "1") for d in os.listdir(w.backups) if os.path.isfile(os.path.join(w.backups, d, "1")))
     if not CONTROL:
         os.remove(manifest)
-    need(subprocess.run(drop).returncode == 0, "the drop failed")
-    left = sh(f"grep -rlaF {SECRET} .", w.backups).stdout.split()
+    given(subprocess.run(drop).returncode == 0, "the drop failed")
+    left = dash(f"grep -rlaF {SECRET} .", w.backups, check=False).stdout.split()
     return not left, f"the drop exited 0, and only a backup from after the purge is listed. The purged bytes are in {left}"
 
 
-main(story)
+play(story)

@@ -1,7 +1,9 @@
 #!/usr/bin/env python3
 """Ana moves a directory to a folder that the backup does not grant her, so after a restore it comes back. Ben renames it, and ana's device shows that.
 When the grant is given again, her device deletes the directory under its new name. CONTROL=1: he renames the file in it instead."""
-from rblib import *
+import time
+
+from harness import CONTROL, Cluster, play, put, settle
 
 
 def story(w):
@@ -9,16 +11,16 @@ def story(w):
     for folder in ("shared", "archive"):
         c.must("folder", "create", folder)
     ana, ben = c.device("ana"), c.device("ben")
-    put(ana.shared + "/job/plan.txt", "the plan")
+    put(f"{ana.shared}/job/plan.txt", "the plan")
     settle(ana, ben)
     c.back_up()
     c.must("member", "add", "archive", "ana")
     settle(ana)
-    ana.sh("mv shared/job archive/")
+    ana.dash("mv shared/job archive/")
     settle(ana, ben)
     new = c.successor().load().open()
     settle(ana, ben)
-    ben.sh("mv shared/job/plan.txt shared/job/next-year.txt" if CONTROL else "mv shared/job shared/next-year")
+    ben.dash("mv shared/job/plan.txt shared/job/next-year.txt" if CONTROL else "mv shared/job shared/next-year")
     settle(ben, ana)
     want = ben.tree()
     new.must("member", "add", "archive", "ana")
@@ -27,4 +29,4 @@ def story(w):
     return ben.tree() == want, f"ben had {want}, and has {ben.tree()}"
 
 
-main(story)
+play(story)

@@ -3,7 +3,11 @@
 
 In the lost history a person was disabled and enabled again, and a folder deleted and undeleted. A later `decisions repeat` revokes
 the laptop that she has enrolled since, and takes every member from the folder. CONTROL=1 leaves out the two pairs."""
-from rblib import *
+import json
+import os
+import time
+
+from harness import CONTROL, VOUCH, Cluster, Device, play, say, settle
 
 
 def story(w):
@@ -14,7 +18,7 @@ def story(w):
     c.must("member", "add", "shared", "user:ana", "user:dan")
     c.must("member", "add", "film", "user:ben")
     c.back_up()
-    os.rename(w.backups, w.backups + ".unplugged")
+    os.rename(w.backups, f"{w.backups}.unplugged")
     c.must("member", "remove", "shared", "user:dan")
     if not CONTROL:
         c.must("user", "disable", "ana")
@@ -22,7 +26,7 @@ def story(w):
         c.must("folder", "delete", "film", "--yes")
         c.must("folder", "undelete", "film")
         c.must("member", "add", "film", "user:ben")
-    os.rename(w.backups + ".unplugged", w.backups)
+    os.rename(f"{w.backups}.unplugged", w.backups)
     new = c.successor().load().open()
     laptop = Device(w, "ana-laptop", VOUCH)
     laptop.enrol(new.must("device", "add", "ana-laptop", "--user", "ana"))
@@ -30,13 +34,13 @@ def story(w):
     new.device("cleo", "film")
     members = lambda: json.loads(new.must("member", "list", "film", "--json"))
     had = members()
-    r = new.admin("decisions", "repeat", c.admin_dir)
+    r = new.admin("decisions", "repeat", c.admin_dir, check=False)
     say("decisions repeat:", r.returncode, r.stderr.strip())
     say(new.must("audit").splitlines()[1])
     say(new.must("user", "list"), new.must("device", "list"))
     time.sleep(5)
-    works = laptop.wait(8)
+    works = laptop.in_sync(8)
     return works and members() == had, f"ana is enabled, and her new laptop syncs: {works}; film had {len(had)} members, and has {len(members())}"
 
 
-main(story)
+play(story)

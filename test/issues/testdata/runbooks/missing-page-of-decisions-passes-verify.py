@@ -3,7 +3,10 @@
 
 `backups verify` exits 0, `restore load` exits 0 and says nothing, and a removed member has the folder again.
 CONTROL=1: the file is damaged instead, which both report."""
-from rblib import *
+import os
+import subprocess
+
+from harness import CONTROL, VOUCH, Cluster, given, play
 
 
 def story(w):
@@ -14,17 +17,17 @@ def story(w):
     c.back_up()
     for name in ("ana", "ben", "cleo"):
         c.must("member", "remove", "shared", "user:" + name)
-    pages = sorted(os.listdir(w.backups + "/decisions"))
-    need(len(pages) == 3, f"the pages are {pages}")
+    pages = sorted(os.listdir(f"{w.backups}/decisions"))
+    given(len(pages) == 3, f"the pages are {pages}")
     if CONTROL:
         open(f"{w.backups}/decisions/{pages[1]}", "ab").write(b"x")
     else:
         os.unlink(f"{w.backups}/decisions/{pages[1]}")
     verified = subprocess.run([VOUCH, "admin", "backups", "verify", w.backups], capture_output=True).returncode
     new = c.successor().start("meta", "block", wait=False)
-    loaded = new.admin("restore", "load", w.backups).returncode
+    loaded = new.admin("restore", "load", w.backups, check=False).returncode
     back = "ben" in new.must("member", "list", "shared")
     return not back or verified != 0 and loaded != 0, f"verify exits {verified}, the load exits {loaded}, and Ben is {'a member again' if back else 'no member'}"
 
 
-main(story)
+play(story)

@@ -3,15 +3,21 @@
 
 The upgrade's steps name servers and devices, but not administrators' machines or the console. Nothing warns.
 CONTROL=1 uses the present program."""
-from rblib import *
+import os
+import subprocess
+import time
+
+from harness import CONTROL, VOUCH, Cluster, given, play, put, settle
+
+OLD = os.environ.get("VOUCH_V5")
 
 
 def story(w):
-    need(OLD, "set VOUCH_V5")
+    given(OLD, "set VOUCH_V5")
     c = Cluster(w, "cluster").start()
     c.must("folder", "create", "shared")
     ana = c.device("ana")
-    put(ana.shared + "/client-data.txt", "to be destroyed")
+    put(f"{ana.shared}/client-data.txt", "to be destroyed")
     settle(ana)
     c.back_up()
     r = subprocess.run([VOUCH if CONTROL else OLD, *c.argv("folder", "empty", "shared", "--yes")[1:]], capture_output=True, text=True)
@@ -19,7 +25,7 @@ def story(w):
         return True, "the older program is refused: " + r.stderr.strip()
     settle(ana)
     time.sleep(4)
-    if c.admin("cluster", "status").returncode != 0:
+    if c.admin("cluster", "status", check=False).returncode != 0:
         return True, "cluster status warns"
     new = c.successor().load()
     new.must("decisions", "repeat", c.admin_dir)
@@ -27,4 +33,4 @@ def story(w):
     return not got, f"the emptied folder has {got} again, and nothing had warned" if got else "the folder stays empty"
 
 
-main(story)
+play(story)

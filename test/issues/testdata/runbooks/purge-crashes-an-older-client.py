@@ -3,31 +3,37 @@
 
 While Ana is offline, Ben edits one file and adds another, which is purged. Ana has saved something unrelated. When she connects,
 her client dies of a nil pointer, and takes the mount with it. CONTROL=1 has Ben delete the file instead."""
-from rblib import *
+import os
+import re
+import time
+
+from harness import CONTROL, Cluster, brief, eventually, given, play, put, say, settle
+
+OLD = os.environ.get("VOUCH_V5")
 
 
 def story(w):
-    need(OLD, "set VOUCH_V5")
+    given(OLD, "set VOUCH_V5")
     c = Cluster(w, "cluster").start()
     c.must("folder", "create", "shared")
     ana, ben = c.device("ana", binary=OLD), c.device("ben")
-    put(ben.shared + "/notes.txt", "first")
+    put(f"{ben.shared}/notes.txt", "first")
     settle(ben, ana)
-    need(ana.cmd("pause").returncode == 0, "cannot pause")
+    given(ana.vouch("pause", check=False).returncode == 0, "cannot pause")
     work = b"unrelated work"
-    put(ana.shared + "/mine.txt", work)
-    put(ben.shared + "/notes.txt", "second")
+    put(f"{ana.shared}/mine.txt", work)
+    put(f"{ben.shared}/notes.txt", "second")
     settle(ben)
-    put(ben.shared + "/payroll.csv", "a secret")
+    put(f"{ben.shared}/payroll.csv", "a secret")
     settle(ben)
     if CONTROL:
-        ben.sh("rm shared/payroll.csv")
+        ben.dash("rm shared/payroll.csv")
     else:
         c.must("purge", "shared/payroll.csv", "--yes")
     settle(ben)
-    ana.cmd("resume")
+    ana.vouch("resume", check=False)
     crashes = 0
-    while crashes < 6 and until(lambda: not ana.alive(), 8):
+    while crashes < 6 and eventually(lambda: not ana.alive(), 8):
         crashes += 1
         time.sleep(1)  # As its unit does.
         ana.spawn("device", "--state", ana.state)
@@ -40,4 +46,4 @@ def story(w):
     return ana.tree() == ben.tree() == want, f"the client lives, and has {sorted(ana.tree())}"
 
 
-main(story)
+play(story)

@@ -4,7 +4,10 @@
 A file is purged, and a backup is taken and pruned. Every server is then rolled back, the timer takes a backup, and the purge is repeated.
 That backup is dropped too. CONTROL=1: nothing is pruned before the rollback.
 """
-from rblib import *
+import os
+import subprocess
+
+from harness import CONTROL, VOUCH, Cluster, dash, given, play, put, settle
 
 SECRET = "hunter2-is-the-password"
 
@@ -13,19 +16,19 @@ def story(w):
     c = Cluster(w, "c", metas=1, shards=1).start()
     c.must("folder", "create", "shared")
     ana = c.device("ana")
-    put(ana.shared + "/notes", SECRET.encode() + os.urandom((1 << 20) - len(SECRET))), settle(ana)
+    put(f"{ana.shared}/notes", SECRET.encode() + os.urandom((1 << 20) - len(SECRET))), settle(ana)
     c.back_up(), c.snapshot()
     c.must("purge", "shared/notes", "--yes"), c.back_up()
     drop = [VOUCH, "admin", "backups", "drop", w.backups, "--keep", "1"]
-    need(CONTROL or subprocess.run(drop).returncode == 0, "the drop failed")
+    given(CONTROL or subprocess.run(drop).returncode == 0, "the drop failed")
     c.roll_back()
     for i in range(20):
         put(f"{ana.shared}/frame{i}", os.urandom(1 << 20))
     settle(ana), c.back_up()
     c.must("decisions", "repeat"), c.back_up()
-    need(subprocess.run(drop).returncode == 0, "the drop failed")
-    left = sh(f"grep -rlaF {SECRET} .", w.backups).stdout.split()
+    given(subprocess.run(drop).returncode == 0, "the drop failed")
+    left = dash(f"grep -rlaF {SECRET} .", w.backups, check=False).stdout.split()
     return not left, f"the drop exited 0, and only a backup from after the repeated purge is listed. The purged bytes are in {left}"
 
 
-main(story)
+play(story)

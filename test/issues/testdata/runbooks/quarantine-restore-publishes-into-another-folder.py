@@ -3,7 +3,7 @@
 
 A restore leaves an absent colleague's file in Ana's quarantine. The folder is renamed, and a new one with other members takes its name.
 The command that `vouch status` gives her then sends the file to those members. CONTROL=1 leaves out the rename."""
-from rblib import *
+from harness import CONTROL, Cluster, given, play, put, say, settle
 
 
 def story(w):
@@ -11,12 +11,12 @@ def story(w):
     c.must("folder", "create", "film")
     ana, ben = c.device("ana", "film"), c.device("ben", "film")
     c.back_up()
-    put(ben.mount + "/film/fees.csv", "what the cast is paid")
+    put(f"{ben.mount}/film/fees.csv", "what the cast is paid")
     settle(ben, ana)
     ben.stop()
     c = c.successor().load().open()
     settle(ana)
-    need(len(ana.quarantine()) == 1, "nothing was quarantined")
+    given(len(ana.quarantine()) == 1, "nothing was quarantined")
     other = "film-for-vendors" if CONTROL else "film"
     if not CONTROL:
         c.must("folder", "rename", "film", "film-internal")
@@ -24,12 +24,12 @@ def story(w):
     c.must("member", "add", other, "ana")
     vendor = c.device("vendor", other)
     settle(ana)
-    say(ana.cmd("status").stdout)
-    r = ana.cmd("quarantine", "restore", ana.quarantine()[0]["id"])
+    say(ana.vouch("status", check=False).stdout)
+    r = ana.vouch("quarantine", "restore", ana.quarantine()[0]["id"], check=False)
     say("quarantine restore:", r.returncode, r.stderr.strip())
     settle(ana, vendor)
     got = vendor.tree(other)
     return not got, f"a device that was never a member of the item's folder has {got}" if got else "nothing reached the other folder"
 
 
-main(story)
+play(story)

@@ -4,14 +4,14 @@
 A lost `folder empty` is repeated. If the folder's history was dropped between the rollback and the repeat, the order's reach
 covers the new files too. They are deleted on every member, and their history and blocks go.
 CONTROL=1 leaves out the drop-history."""
-from rblib import *
+from harness import CONTROL, Cluster, given, play, put, say, settle
 
 
 def story(w):
     c = Cluster(w, "cluster").start()
     c.must("folder", "create", "shared")
     ana, ben = c.device("ana"), c.device("ben")
-    put(ana.shared + "/old.txt", "old")
+    put(f"{ana.shared}/old.txt", "old")
     settle(ana, ben)
     c.snapshot()
     for i in range(20):
@@ -27,10 +27,10 @@ def story(w):
         put(f"{ben.shared}/{name}", text)
     settle(ben, ana)
     if not CONTROL:
-        c.admin("folder", "drop-history", "shared", "--yes")  # It may refuse.
+        c.admin("folder", "drop-history", "shared", "--yes", check=False)  # It may refuse.
     settle(ben, ana)
-    need(work.items() <= ana.tree().items(), "the new work did not arrive")
-    r = c.admin("decisions", "repeat")
+    given(work.items() <= ana.tree().items(), "the new work did not arrive")
+    r = c.admin("decisions", "repeat", check=False)
     say("decisions repeat:", r.returncode, r.stderr.strip())
     settle(ana, ben)
     cleo = c.device("cleo")
@@ -43,4 +43,4 @@ def story(w):
     return True, "the work since the rollback is all there"
 
 
-main(story)
+play(story)

@@ -4,7 +4,9 @@
 A device spoils a file. An administrator rewinds that, and then drops the history. Every server goes back to between the harm and the rewind.
 Ana locks the file to look at it, so the repeated rewind leaves it, and the repeated drop then takes the only good revision.
 CONTROL=1 leaves out the lock."""
-from rblib import *
+import os
+
+from harness import CONTROL, Cluster, Console, brief, given, moment, play, put, say, settle
 
 
 def story(w):
@@ -12,31 +14,31 @@ def story(w):
     c.must("folder", "create", "shared")
     ana, sick = c.device("ana"), c.device("sick")
     good = os.urandom(3 << 20)
-    put(ana.shared + "/film.bin", good)
+    put(f"{ana.shared}/film.bin", good)
     settle(ana, sick)
     before = moment()
-    sick.sh("cat shared/film.bin >/dev/null; head -c 1000000 /dev/urandom > shared/film.bin")
+    sick.dash("cat shared/film.bin >/dev/null; head -c 1000000 /dev/urandom > shared/film.bin")
     settle(sick, ana)
-    need(list(ana.tree()) == ["film.bin"], "a conflict copy")
+    given(list(ana.tree()) == ["film.bin"], "a conflict copy")
     c.snapshot()
     console = Console(c)
-    need(console.rewind("shared", before, "sick"), "nothing to rewind")
+    given(console.rewind("shared", before, "sick"), "nothing to rewind")
     console.stop()
     c.must("folder", "drop-history", "shared", "--yes")
     settle(ana, sick)
-    need(ana.tree() == {"film.bin": brief(good)}, "the rewind failed")
+    given(ana.tree() == {"film.bin": brief(good)}, "the rewind failed")
     for d in (ana, sick):
-        need(d.cmd("evict", d.shared + "/film.bin").returncode == 0, "evict")
+        given(d.vouch("evict", f"{d.shared}/film.bin", check=False).returncode == 0, "evict")
     c.roll_back()
     settle(ana, sick)
     if not CONTROL:
-        need(ana.cmd("lock", ana.shared + "/film.bin").returncode == 0, "lock")
-    r = c.admin("decisions", "repeat")
+        given(ana.vouch("lock", f"{ana.shared}/film.bin", check=False).returncode == 0, "lock")
+    r = c.admin("decisions", "repeat", check=False)
     say("decisions repeat:", r.returncode, r.stderr.strip())
     settle(ana, sick)
-    say(ana.cmd("log", ana.shared).stdout, [q["path"] for d in (ana, sick) for q in d.quarantine()])
+    say(ana.vouch("log", ana.shared, check=False).stdout, [q["path"] for d in (ana, sick) for q in d.quarantine()])
     kept = any(r.get("size") == len(good) for r in ana.history("shared/film.bin"))
     return kept, "the good revision is kept" if kept else "the good revision, which was current before the rollback, is in no history or quarantine"
 
 
-main(story)
+play(story)

@@ -5,7 +5,11 @@
 A rollback brings back a purged database, and Ana's program commits to it. The purge is repeated while that has it open.
 CONTROL=1: the program has closed it by then.
 """
-from rblib import *
+import subprocess
+import sys
+import time
+
+from harness import CONTROL, Cluster, given, play, settle
 
 PROGRAM = """
 import sqlite3, sys
@@ -19,20 +23,20 @@ def story(w):
     ana = c.device("ana")
 
     def commit(row):
-        p = subprocess.Popen([sys.executable, "-c", PROGRAM, ana.shared + "/catalog.db", row], stdin=subprocess.PIPE, stdout=subprocess.PIPE)
-        need(p.stdout.readline(), "the commit failed")
+        p = subprocess.Popen([sys.executable, "-c", PROGRAM, f"{ana.shared}/catalog.db", row], stdin=subprocess.PIPE, stdout=subprocess.PIPE)
+        given(p.stdout.readline(), "the commit failed")
         return p
     commit("old").communicate(), settle(ana)
     c.snapshot(), settle(ana)
     c.must("purge", "shared/catalog.db", "--yes"), settle(ana)
     c.roll_back(), settle(ana)
-    need("catalog.db" in ana.tree(), "the file did not come back")
+    given("catalog.db" in ana.tree(), "the file did not come back")
     program = commit("WORK-SINCE")
     if CONTROL:
         program.communicate(), settle(ana)
     time.sleep(3)
-    r = c.admin("decisions", "repeat")
-    ana.wait(5)
+    r = c.admin("decisions", "repeat", check=False)
+    ana.in_sync(5)
     if not CONTROL:
         program.communicate()
     time.sleep(3), settle(ana)
@@ -42,4 +46,4 @@ def story(w):
                   f"status says {[p['message'] for p in ana.status()['problems']]}")
 
 
-main(story)
+play(story)

@@ -5,7 +5,9 @@ and Ana connects. The folders must be as they were, and the secret must not be b
 HOW=drop also drops that folder's history. HOW=edit redacts the copy, HOW=rename renames it, HOW=move moves it to a third folder,
 and HOW=purge purges it there. With HOW=directory the copy is in a new directory, and with HOW=over it replaced a file.
 CONTROL=1 cleans up before the purge."""
-from rblib import *
+import os
+
+from harness import CONTROL, Cluster, play, put, settle, tree
 
 HOW = os.environ.get("HOW", "delete")
 COPY = {"directory": "mkdir team/d; cp shared/pay team/d/", "over": "cp shared/pay team/old"}.get(HOW, "cp shared/pay team/")
@@ -22,14 +24,14 @@ def story(w):
     for folder in folders:
         c.must("folder", "create", folder)
     ana = c.device("ana", *folders)
-    put(ana.shared + "/pay", "SECRET"), put(ana.mount + "/team/old", "old"), settle(ana)
+    put(f"{ana.shared}/pay", "SECRET"), put(f"{ana.mount}/team/old", "old"), settle(ana)
     c.back_up()
-    ana.sh(COPY), settle(ana)
+    ana.dash(COPY), settle(ana)
     if CONTROL:
-        ana.sh(CLEAN), settle(ana)
+        ana.dash(CLEAN), settle(ana)
     c.must("purge", "shared/pay", "--yes"), settle(ana)
     if not CONTROL:
-        ana.sh(CLEAN), settle(ana)
+        ana.dash(CLEAN), settle(ana)
     if HOW == "drop":
         c.must("folder", "drop-history", "team", "--yes")
     if HOW == "purge":
@@ -42,4 +44,4 @@ def story(w):
     return before == after, f"before the restore: {before}. After it: {after}. Ana is told {ana.status()['problems']}"
 
 
-main(story)
+play(story)

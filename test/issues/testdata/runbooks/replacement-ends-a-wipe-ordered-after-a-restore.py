@@ -5,14 +5,14 @@ A laptop gets a new token after the backup. The cluster is restored, the laptop 
 "A lost laptop" is followed: `revoke --wipe`, and `device add` for its replacement. Then the thief connects.
 CONTROL=1: the name is not added again.
 """
-from rblib import *
+from harness import CONTROL, Cluster, eventually, play, put, settle
 
 
 def story(w):
     c = Cluster(w, "c", metas=1, shards=1).start()
     c.must("folder", "create", "shared")
     ana = c.device("ana")
-    put(ana.shared + "/script", "the ending"), settle(ana), ana.stop()
+    put(f"{ana.shared}/script", "the ending"), settle(ana), ana.stop()
     c.back_up()
     ana.enrol(c.must("device", "add", "ana", "--keep")), settle(ana.start()), ana.stop()
     c = c.successor().load().open()
@@ -20,8 +20,8 @@ def story(w):
     if not CONTROL:
         c.must("device", "add", "ana", "--write", "shared")
     ana.start()
-    wiped = until(lambda: not ana.tree(), 25, 1)
+    wiped = eventually(lambda: not ana.tree(), 25, 1)
     return wiped, f"the stolen laptop has {ana.tree()}, and `device wipes` says {c.must('device', 'wipes', 'ana')!r}"
 
 
-main(story)
+play(story)

@@ -3,7 +3,12 @@
 
 CONTROL=1: she leaves it where it is.
 """
-from oplib import *
+import json
+import os
+import subprocess
+import time
+
+from harness import CONTROL, Cluster, given, play
 
 
 def sh(device, script):
@@ -12,7 +17,7 @@ def sh(device, script):
 
 def settle(*devices):
     for d in devices * 2:
-        need(d.wait(), f"{d.name} is not in sync: {d.said}")
+        given(d.in_sync(), f"{d.name} is not in sync: {d.said}")
 
 
 def story(world):
@@ -21,17 +26,17 @@ def story(world):
     ana = c.device("ana")
     sh(ana, "echo private/ > .vouchignore; mkdir private")
     settle(ana)
-    ana.cmd("pause")
+    ana.vouch("pause", check=False)
     r = sh(ana, "mkdir p; cd p; git init -q; for i in $(seq 20); do echo $i > f$i; git add .; git -c user.name=a -c user.email=a@b commit -qm $i; done; "
            + ("" if os.environ.get("NOGC") else "git gc -q; ") + ("" if CONTROL else "cd ..; mv p private/"))
-    need(r.returncode == 0, r.stderr)
-    ana.cmd("resume")
-    code = ana.cmd("wait").returncode
+    given(r.returncode == 0, r.stderr)
+    ana.vouch("resume", check=False)
+    code = ana.vouch("wait", check=False).returncode
     time.sleep(7)
-    items, status = ana.quarantine(), c.admin("cluster", "status")
-    sent = sum(bool(e["size"]) for e in json.loads(ana.cmd("log", ana.shared, "--json").stdout))
+    items, status = ana.quarantine(), c.admin("cluster", "status", check=False)
+    sent = sum(bool(e["size"]) for e in json.loads(ana.vouch("log", ana.shared, "--json", check=False).stdout))
     return not (code or items or status.returncode or sent > 1 and not CONTROL), (f"wait exits {code}; {len(items)} items are in quarantine {[i['path'] for i in items[:2]]}; the servers have {sent} saves; "
                                                       f"cluster status exits {status.returncode} {' '.join((status.stdout + status.stderr).split())[-300:] * status.returncode}")
 
 
-main(story)
+play(story)

@@ -4,7 +4,10 @@
 `dd conv=fsync` exits 0, and a tenth of a second later the client is restarted as systemd does it, by SIGHUP.
 CONTROL=1: it is killed instead.
 """
-from rblib import *
+import signal
+import time
+
+from harness import CONTROL, Cluster, play, put, settle
 
 
 def story(w):
@@ -18,4 +21,4 @@ def story(w):
     return len(ben.tree()) == 3, f"of 3 saves ben has {sorted(ben.tree())}, and ana holds {ana.status()['held']}"
 
 
-main(story)
+play(story)

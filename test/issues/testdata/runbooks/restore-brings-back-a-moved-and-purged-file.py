@@ -3,7 +3,7 @@
 
 The mover takes each copy for lost, and gives up its acknowledged deletion. So a purged secret is a current file again, in the folder
 from which it had been taken away. CONTROL=1 leaves the copies alone."""
-from rblib import *
+from harness import CONTROL, Cluster, given, play, put, say, settle
 
 
 def story(w):
@@ -15,20 +15,20 @@ def story(w):
         put(f"{ana.shared}/{name}.txt", "to be " + name)
     settle(ana)
     c.back_up()
-    ana.sh("mv shared/*.txt private/")
+    ana.dash("mv shared/*.txt private/")
     settle(ana, ben)
     if not CONTROL:
         c.must("purge", "private/purged.txt", "--yes")
-        ben.sh("rm private/deleted.txt; echo more >> private/edited.txt")
+        ben.dash("rm private/deleted.txt; echo more >> private/edited.txt")
     settle(ben, ana)
-    need(ana.tree() == {}, "the move did not end")
+    given(ana.tree() == {}, "the move did not end")
     ben.stop()
     new = c.successor().load().open()
     settle(ana)
     settle(ben.start(), ana)
     got = new.device("cleo").tree()
-    say(ana.cmd("status").stdout)
+    say(ana.vouch("status", check=False).stdout)
     return not got, f"the first folder has {got} again" if got else "the first folder stays empty"
 
 
-main(story)
+play(story)

@@ -4,11 +4,10 @@
 
 CONTROL=1 has the colleague connect first.
 """
-import sys
-from pathlib import Path
+import json
+import os
 
-sys.path.append(str(Path(__file__).resolve().parent.parent / "runbooks"))
-from rblib import *
+from harness import CONTROL, Cluster, given, play, put, settle
 
 
 def story(w):
@@ -16,19 +15,19 @@ def story(w):
     c.must("folder", "create", "shared")
     ana, ben = c.device("ana"), c.device("ben")
     c.back_up()
-    put(ana.shared + "/trip/cut.raw", os.urandom(9 << 20))
+    put(f"{ana.shared}/trip/cut.raw", os.urandom(9 << 20))
     settle(ana, ben)
-    need(ben.cmd("evict", "shared").returncode == 0 and ben.cmd("pin", "shared/trip").returncode == 0, "evict or pin failed")
-    ana.cmd("pause"), ben.cmd("pause")
+    given(ben.vouch("evict", "shared", check=False).returncode == 0 and ben.vouch("pin", "shared/trip", check=False).returncode == 0, "evict or pin failed")
+    ana.vouch("pause", check=False), ben.vouch("pause", check=False)
     c.successor().load().open()
     for device in (ana, ben) if CONTROL else (ben, ana):
-        device.cmd("resume")
+        device.vouch("resume", check=False)
         settle(device)
     settle(ben, ana)
-    pinned = json.loads(ben.cmd("du", "shared/trip", "--json").stdout)[0]["pinned_bytes"]
+    pinned = json.loads(ben.vouch("du", "shared/trip", "--json", check=False).stdout)[0]["pinned_bytes"]
     said = [p["message"] for p in ben.status()["problems"] or []]
-    ben.cmd("pause")
+    ben.vouch("pause", check=False)
     return pinned > 0 and ben.tree() == ana.tree(), f"{pinned} bytes are pinned; offline the file is {ben.tree()['trip/cut.raw']}; status said {said}"
 
 
-main(story)
+play(story)

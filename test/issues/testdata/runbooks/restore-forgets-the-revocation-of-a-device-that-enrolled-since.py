@@ -3,13 +3,16 @@
 
 So the runbook's step for invited devices, `device add NAME`, hands out those folders, where a revoked name "starts afresh".
 CONTROL=1: it has enrolled before the backup."""
-from rblib import *
+import json
+import os
+
+from harness import CONTROL, VOUCH, Cluster, Device, play, put, settle
 
 
 def story(w):
     c = Cluster(w, "cluster").start()
     c.must("folder", "create", "shared")
-    put(c.device("ana").shared + "/plans.txt", "the plans")
+    put(f"{c.device('ana').shared}/plans.txt", "the plans")
     token = c.must("device", "add", "contractor", "--write", "shared")
     if not CONTROL:
         c.back_up()
@@ -26,4 +29,4 @@ def story(w):
     return state == "revoked" and not folders, f"the revoked device is listed as {state}, and a new token for its name gives {folders}"
 
 
-main(story)
+play(story)

@@ -4,11 +4,10 @@ Its fsynced save is given up at once, as a fragment that cannot be restored, tho
 
 CONTROL=1 has the colleague connect first.
 """
-import sys
-from pathlib import Path
+import os
+import subprocess
 
-sys.path.append(str(Path(__file__).resolve().parent.parent / "runbooks"))
-from rblib import *
+from harness import CONTROL, Cluster, brief, given, play, put, settle
 
 
 def story(w):
@@ -17,21 +16,21 @@ def story(w):
     ana, ben = c.device("ana"), c.device("ben")
     c.back_up()
     base, edit = os.urandom(9 << 20), os.urandom(4096)
-    put(ana.shared + "/cut.raw", base)
+    put(f"{ana.shared}/cut.raw", base)
     settle(ana, ben)
-    need(ben.cmd("evict", "shared").returncode == 0, "evict failed")
-    ana.cmd("pause"), ben.cmd("pause")
+    given(ben.vouch("evict", "shared", check=False).returncode == 0, "evict failed")
+    ana.vouch("pause", check=False), ben.vouch("pause", check=False)
     subprocess.run(["dd", f"of={ben.shared}/cut.raw", "bs=4096", "conv=notrunc,fsync", "status=none"], input=edit, check=True)
     c.successor().load().open()
     for device in (ana, ben) if CONTROL else (ben, ana):
-        device.cmd("resume")
-        device.wait(10)
+        device.vouch("resume", check=False)
+        device.in_sync(10)
     settle(ben, ana)
-    items = [(q["reason"], ben.cmd("quarantine", "restore", q["id"]).stderr.strip()) for q in ben.quarantine()]
+    items = [(q["reason"], ben.vouch("quarantine", "restore", q["id"], check=False).stderr.strip()) for q in ben.quarantine()]
     settle(ben, ana)
     if brief(edit + base[4096:]) in ana.tree().values():
         return True, "the edited file is in the folder"
     return False, f"the base is back ({brief(base) in ana.tree().values()}), but the save is in no file. ben's quarantine (why, `restore` says): {items}"
 
 
-main(story)
+play(story)

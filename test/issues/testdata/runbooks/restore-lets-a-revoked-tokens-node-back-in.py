@@ -3,7 +3,10 @@
 
 CONTROL=1: the backup comes after it has enrolled again.
 """
-from oplib import *
+import json
+import subprocess
+
+from harness import CONTROL, Cluster, Device, eventually, given, play
 
 
 def sh(device, script):
@@ -12,7 +15,7 @@ def sh(device, script):
 
 def settle(*devices):
     for d in devices * 2:
-        need(d.wait(), f"{d.name} is not in sync: {d.said}")
+        given(d.in_sync(), f"{d.name} is not in sync: {d.said}")
 
 
 def story(world):
@@ -31,7 +34,7 @@ def story(world):
     if CONTROL:
         c.must("backup", world.backups)
     c.must("token", "revoke", *(tokens() - before), "--nodes")
-    if not until(lambda: not node.status()["connected"], 8):
+    if not eventually(lambda: not node.status()["connected"], 8):
         return False, "revoke --nodes did not cut the node off"
     authority = c.keep_authority()
     c.lose()
@@ -39,8 +42,8 @@ def story(world):
     settle(artist)
     sh(artist, "echo new > new")
     settle(artist)
-    gets = until(lambda: sh(node, "cat new").stdout == "new\n", 20)
+    gets = eventually(lambda: sh(node, "cat new").stdout == "new\n", 20)
     return not gets, f"after the restore the revoked node {'receives new files' if gets else 'stays out'}"
 
 
-main(story)
+play(story)

@@ -3,7 +3,7 @@
 
 It says "the folder's history has changed meanwhile", though only the command itself changed it. `cluster recover` does the same, with
 the gateways open. A second run gets through. CONTROL=1 leaves out the drop-history."""
-from rblib import *
+from harness import CONTROL, Cluster, play, put, settle
 
 
 def story(w):
@@ -13,14 +13,14 @@ def story(w):
     for name in ("secret.txt", "tmp.txt"):
         put(f"{ana.shared}/{name}", name)
     settle(ana)
-    ana.sh("rm shared/tmp.txt")
+    ana.dash("rm shared/tmp.txt")
     settle(ana)
     c.back_up()
     if not CONTROL:
         c.must("folder", "drop-history", "shared", "--yes")
     c.must("purge", "shared/secret.txt", "--yes")
-    r = c.successor().start("meta", "block", wait=False).admin("restore", "load", w.backups)
+    r = c.successor().start("meta", "block", wait=False).admin("restore", "load", w.backups, check=False)
     return r.returncode == 0, f"restore load exits {r.returncode}: {r.stderr.strip().splitlines()[-1 if r.returncode else 0]}"
 
 
-main(story)
+play(story)

@@ -4,11 +4,10 @@ though both devices connect and each still has the bytes of its own edit. The wh
 
 CONTROL=1 takes the backup after the edit by ana.
 """
-import sys
-from pathlib import Path
+import os
+import subprocess
 
-sys.path.append(str(Path(__file__).resolve().parent.parent / "runbooks"))
-from rblib import *
+from harness import CONTROL, Cluster, brief, given, play, settle
 
 
 def story(w):
@@ -22,22 +21,22 @@ def story(w):
     base, edit = os.urandom(9 << 20), b"ben's work\n"
     whole = brief(b"ana" + base[3:] + edit)
     dd(ana, base)
-    need(ben.cmd("evict", "shared").returncode == 0, "evict failed")
+    given(ben.vouch("evict", "shared", check=False).returncode == 0, "evict failed")
     c.back_up()
     dd(ana, b"ana")
     if CONTROL:
         c.back_up()
     dd(ben, edit, "oflag=append")
-    need(ana.tree() == {"cut.raw": whole}, "the edit did not arrive")
-    ben.cmd("pause")
+    given(ana.tree() == {"cut.raw": whole}, "the edit did not arrive")
+    ben.vouch("pause", check=False)
     c.successor().load().open()
     settle(ana)
-    ben.cmd("resume")
+    ben.vouch("resume", check=False)
     settle(ben, ana)
     if whole in ana.tree().values():
         return True, "the edit was sent again"
-    items = [(edit in open(q["file"], "rb").read(), q["reason"], ben.cmd("quarantine", "restore", q["id"]).stderr.strip()) for q in ben.quarantine()]
+    items = [(edit in open(q["file"], "rb").read(), q["reason"], ben.vouch("quarantine", "restore", q["id"], check=False).stderr.strip()) for q in ben.quarantine()]
     return False, f"the folder has neither edit: {ana.tree() == {'cut.raw': brief(base)}}. ana has {len(ana.quarantine())} in quarantine; ben's (has the bytes, why, `restore` says): {items}"
 
 
-main(story)
+play(story)

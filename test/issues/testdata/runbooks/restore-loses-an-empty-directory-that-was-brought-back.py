@@ -2,7 +2,7 @@
 """An administrator's rewind deletes an empty directory, and a member brings it back with `vouch restore`. A restore repeats only the first.
 
 CONTROL=1: the member makes it again with mkdir."""
-from rblib import *
+from harness import CONTROL, Cluster, Console, given, moment, play, settle
 
 
 def story(w):
@@ -10,21 +10,21 @@ def story(w):
     c.must("folder", "create", "shared")
     ana = c.device("ana")
     before = moment()
-    ana.sh("mkdir shared/renders")
+    ana.dash("mkdir shared/renders")
     settle(ana)
     c.back_up()
-    need(Console(c).rewind("shared", before), "the rewind was not made")
+    given(Console(c).rewind("shared", before), "the rewind was not made")
     settle(ana)
     if CONTROL:
-        ana.sh("mkdir shared/renders")
+        ana.dash("mkdir shared/renders")
     else:
-        need(ana.cmd("restore", ana.shared + "/renders").returncode == 0, "it was not brought back")
+        given(ana.vouch("restore", f"{ana.shared}/renders", check=False).returncode == 0, "it was not brought back")
     settle(ana)
-    need(ana.tree() == {"renders": "dir"}, "it is not back")
+    given(ana.tree() == {"renders": "dir"}, "it is not back")
     c = c.successor().load().open()
     settle(ana, ana)
     got = c.device("cleo").tree()
-    return got == {"renders": "dir"}, f"the folder has {got}, and Ana's status begins {ana.cmd('status').stdout.splitlines()[0]!r}"
+    return got == {"renders": "dir"}, f"the folder has {got}, and Ana's status begins {ana.vouch('status', check=False).stdout.splitlines()[0]!r}"
 
 
-main(story)
+play(story)

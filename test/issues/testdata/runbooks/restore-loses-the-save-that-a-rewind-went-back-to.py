@@ -3,33 +3,35 @@
 
 Ana saves good work after the backup, her device then spoils it, and an administrator rewinds that device. Every member has the good
 bytes as the current revision. After the restore, the folder is as in the backup. CONTROL=1 has Ana rewind it herself."""
-from rblib import *
+import datetime
+
+from harness import CONTROL, Cluster, Console, given, moment, play, put, say, settle
 
 
 def story(w):
     c = Cluster(w, "cluster").start()
     c.must("folder", "create", "shared")
     ana, ben = c.device("ana"), c.device("ben")
-    put(ana.shared + "/edited.txt", "yesterday")
+    put(f"{ana.shared}/edited.txt", "yesterday")
     settle(ana, ben)
     c.back_up()
-    put(ana.shared + "/edited.txt", "this morning's edit")
-    put(ana.shared + "/new.txt", "this morning's file")
+    put(f"{ana.shared}/edited.txt", "this morning's edit")
+    put(f"{ana.shared}/new.txt", "this morning's file")
     settle(ana, ben)
     before = moment()
-    put(ana.shared + "/edited.txt", "spoilt 1")
-    put(ana.shared + "/new.txt", "spoilt 2")
+    put(f"{ana.shared}/edited.txt", "spoilt 1")
+    put(f"{ana.shared}/new.txt", "spoilt 2")
     settle(ana, ben)
     if CONTROL:
-        r = ana.cmd("rewind", ana.shared, "--to", datetime.datetime.fromtimestamp(before, datetime.timezone.utc).isoformat(), "--yes")
-        need(r.returncode == 0, r.stderr)
+        r = ana.vouch("rewind", ana.shared, "--to", datetime.datetime.fromtimestamp(before, datetime.timezone.utc).isoformat(), "--yes", check=False)
+        given(r.returncode == 0, r.stderr)
     else:
         console = Console(c)
-        need(console.rewind("shared", before, "ana"), "nothing to rewind")
+        given(console.rewind("shared", before, "ana"), "nothing to rewind")
         console.stop()
     settle(ana, ben)
     want = ana.tree()
-    need(want == {"edited.txt": "this morning's edit", "new.txt": "this morning's file"}, f"the rewind left {want}")
+    given(want == {"edited.txt": "this morning's edit", "new.txt": "this morning's file"}, f"the rewind left {want}")
     new = c.successor().load().open()
     settle(ana, ben)
     got = new.device("cleo").tree()
@@ -37,4 +39,4 @@ def story(w):
     return got == want, f"the folder has {got}, and the rewind left {want}"
 
 
-main(story)
+play(story)

@@ -2,7 +2,7 @@
 """A restore repeats a rewind and a later `drop-history`, and what a member did to the rewound files in between is undone.
 
 The rewind had brought back three deleted files. Ana then renamed one, deleted one and edited one. CONTROL=1: no history is dropped."""
-from rblib import *
+from harness import CONTROL, Cluster, Console, given, moment, play, put, say, settle
 
 
 def story(w):
@@ -13,12 +13,12 @@ def story(w):
         put(f"{ana.shared}/{name}.txt", "old " + name)
     settle(ana, ben)
     before = moment()
-    ben.sh("cat shared/*; rm shared/*")
+    ben.dash("cat shared/*; rm shared/*")
     settle(ben, ana)
     c.back_up()
-    need(Console(c).rewind("shared", before), "the rewind was not made")
+    given(Console(c).rewind("shared", before), "the rewind was not made")
     settle(ana, ben)
-    ana.sh("cd shared; cat *; mv renamed.txt final.txt; rm deleted.txt; echo new > edited.txt")
+    ana.dash("cd shared; cat *; mv renamed.txt final.txt; rm deleted.txt; echo new > edited.txt")
     settle(ana, ben)
     if not CONTROL:
         c.must("folder", "drop-history", "shared", "--yes")
@@ -26,8 +26,8 @@ def story(w):
     c = c.successor().load().open()
     settle(ana, ben, ana, ben)
     got = ben.tree()
-    say(c.loaded, ana.cmd("status").stdout)
+    say(c.loaded, ana.vouch("status", check=False).stdout)
     return got == want, f"the folder had {want}, and has {got}"
 
 
-main(story)
+play(story)

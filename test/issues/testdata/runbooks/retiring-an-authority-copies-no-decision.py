@@ -4,7 +4,11 @@
 The runbook of a rotation: rotate, take a backup, retire. Retiring revokes a farm token, which is a decision. The command copies it
 nowhere, warns of nothing, and leaves `cluster status` failing. CONTROL=1: `token revoke` ends the token first.
 """
-from rblib import *
+import json
+import os
+import time
+
+from harness import CONTROL, Cluster, eventually, given, play
 
 
 def story(w):
@@ -14,15 +18,15 @@ def story(w):
     c.must("token", "add", "--group", "farm")
     c.must("authority", "rotate")
     c.back_up()
-    need(until(lambda: c.admin("cluster", "status").returncode == 0, 20), "the cluster is not healthy")
+    given(eventually(lambda: c.admin("cluster", "status", check=False).returncode == 0, 20), "the cluster is not healthy")
     if CONTROL:
         c.must("token", "revoke", json.loads(c.must("token", "list", "--json"))[0]["id"])
-    said = c.admin("authority", "retire")
-    need(said.returncode == 0, said.stderr)
-    copies = [len(os.listdir(d)) if os.path.isdir(d) else 0 for d in (c.admin_dir + "/decisions", w.backups + "/decisions")]
+    said = c.admin("authority", "retire", check=False)
+    given(said.returncode == 0, said.stderr)
+    copies = [len(os.listdir(d)) if os.path.isdir(d) else 0 for d in (f"{c.admin_dir}/decisions", f"{w.backups}/decisions")]
     time.sleep(4)
-    status = c.admin("cluster", "status")
+    status = c.admin("cluster", "status", check=False)
     return all(copies) and status.returncode == 0, f"retire said {said.stderr.strip()!r}, the two copies have {copies} pages, and cluster status exits {status.returncode}"
 
 
-main(story)
+play(story)

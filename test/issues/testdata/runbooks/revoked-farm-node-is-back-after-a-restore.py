@@ -4,7 +4,11 @@
 The node runs `vouch enrol` at each start, as docs/people.md allows. Before the restore that is refused. The restore drops the
 revocation, since the backup lacks the node, and `restore open --revoked` says that it "is refused anyway".
 CONTROL=1 enrols the node before the backup."""
-from rblib import *
+import json
+import os
+import time
+
+from harness import CONTROL, VOUCH, Cluster, Device, eventually, given, play, put, say, settle
 
 
 def story(w):
@@ -24,28 +28,28 @@ def story(w):
     node.stop()
     c.must("device", "revoke", name, "--wipe")
     settle(ana)
-    boot = lambda: node.cmd("enrol", token, "--mount", node.mount)
+    boot = lambda: node.vouch("enrol", token, "--mount", node.mount, check=False)
     r = boot()
-    need(r.returncode != 0, "a revoked node enrolled")
+    given(r.returncode != 0, "a revoked node enrolled")
     say("before the restore:", r.stderr.strip())
     new = c.successor().load()
-    r = new.admin("restore", "open", new.dir, "--revoked", name)
+    r = new.admin("restore", "open", new.dir, "--revoked", name, check=False)
     say("restore open --revoked:", r.returncode, r.stderr.strip())
     new.start("gateway") if r.returncode == 0 else new.open()
-    put(ana.shared + "/secret.txt", "saved after the restore")
+    put(f"{ana.shared}/secret.txt", "saved after the restore")
     settle(ana)
     r = boot()
     say("after the restore, enrol:", r.returncode, r.stderr.strip())
     node.spawn("device", "--state", node.state)
-    reads = until(lambda: os.path.ismount(node.mount) and node.tree().get("secret.txt") == "saved after the restore", 12, 0.5)
+    reads = eventually(lambda: os.path.ismount(node.mount) and node.tree().get("secret.txt") == "saved after the restore", 12, 0.5)
     if not reads:
         return True, "the node stays refused"
     time.sleep(6)
-    put(node.shared + "/from-node.txt", "from the revoked node")
-    node.wait(10), ana.wait(10)
-    r = new.admin("decisions", "repeat", w.backups)
+    put(f"{node.shared}/from-node.txt", "from the revoked node")
+    node.in_sync(10), ana.in_sync(10)
+    r = new.admin("decisions", "repeat", w.backups, check=False)
     say("decisions repeat:", r.returncode, r.stderr.strip())
     return False, f"the revoked node reads a file saved after the restore; its own save reached ana: {'from-node.txt' in ana.tree()}"
 
 
-main(story)
+play(story)

@@ -4,7 +4,9 @@
 The servers go back to before a purge, which the copies beside the backups and in the administrator's directory both have.
 No device was on at the time. CONTROL=1: a member was removed too, which does raise the alarm.
 """
-from rblib import *
+import json
+
+from harness import CONTROL, Cluster, eventually, play, put, settle
 
 
 def story(w):
@@ -12,17 +14,17 @@ def story(w):
     c.must("folder", "create", "shared")
     ana = c.device("ana")
     c.must("device", "add", "temp", "--write", "shared")
-    put(ana.shared + "/salaries", "secret"), settle(ana), ana.stop()
+    put(f"{ana.shared}/salaries", "secret"), settle(ana), ana.stop()
     c.back_up(), c.snapshot()
     c.must("purge", "shared/salaries", "--yes")
     if CONTROL:
         c.must("member", "remove", "shared", "temp")
     c.roll_back()
-    alarm = until(lambda: json.loads(c.admin("cluster", "status", "--json").stdout)["counts"]["rollbacks"], 12, 1)
+    alarm = eventually(lambda: json.loads(c.admin("cluster", "status", "--json", check=False).stdout)["counts"]["rollbacks"], 12, 1)
     if alarm:
         return True, "the alarm is raised"
-    files, r = c.device("new").tree(), c.admin("cluster", "status")
+    files, r = c.device("new").tree(), c.admin("cluster", "status", check=False)
     return "salaries" not in files, f"`cluster status` exits {r.returncode} and says {r.stderr.strip()!r}, and a new device has {files}"
 
 
-main(story)
+play(story)

@@ -3,7 +3,9 @@
 
 The rewind had brought back three deleted files. Ana then renamed one, deleted one and edited one, and all that was acknowledged.
 CONTROL=1: the cluster is restored from a backup of the same moment instead."""
-from rblib import *
+import os
+
+from harness import CONTROL, Cluster, Console, given, moment, play, put, say, settle
 
 
 def story(w):
@@ -14,15 +16,15 @@ def story(w):
         put(f"{ana.shared}/{name}.txt", "old " + name)
     settle(ana, ben)
     before = moment()
-    ben.sh("cat shared/*; rm shared/*")
+    ben.dash("cat shared/*; rm shared/*")
     settle(ben, ana)
     c.back_up()
     c.snapshot()
     console = Console(c)
-    need(console.rewind("shared", before), "the rewind was not made")
+    given(console.rewind("shared", before), "the rewind was not made")
     console.stop()
     settle(ana, ben)
-    ana.sh("cd shared; cat *; mv renamed.txt final.txt; rm deleted.txt; echo new > edited.txt")
+    ana.dash("cd shared; cat *; mv renamed.txt final.txt; rm deleted.txt; echo new > edited.txt")
     settle(ana, ben)
     want = ben.tree()
     ana.stop()
@@ -38,8 +40,8 @@ def story(w):
         settle(d if d.alive() else d.start())
     settle(ana, ben)
     got = ben.tree()
-    say(ana.cmd("status").stdout)
+    say(ana.vouch("status", check=False).stdout)
     return got == want, f"the folder had {want}, and has {got}"
 
 
-main(story)
+play(story)

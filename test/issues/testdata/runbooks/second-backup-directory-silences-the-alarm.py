@@ -3,7 +3,10 @@
 
 The real backups, with the newest, are out of this machine's reach. A revocation is copied only to the old directory, and counts as kept:
 no warning, and `cluster status` exits 0. A restore from the real ones lets the device back in. CONTROL=1 leaves out the old backup."""
-from rblib import *
+import os
+import time
+
+from harness import CONTROL, Cluster, given, play
 
 
 def story(w):
@@ -12,19 +15,19 @@ def story(w):
     stolen = c.device("stolen")
     stolen.stop()
     if not CONTROL:
-        c.must("backup", w.root + "/trial")
+        c.must("backup", f"{w.root}/trial")
     c.back_up()
-    os.rename(w.backups, w.backups + ".elsewhere")
-    r = c.admin("device", "revoke", "stolen")
-    need(r.returncode == 0, r.stderr)
+    os.rename(w.backups, f"{w.backups}.elsewhere")
+    r = c.admin("device", "revoke", "stolen", check=False)
+    given(r.returncode == 0, r.stderr)
     time.sleep(5)
-    warned = "backups" in r.stderr or c.admin("cluster", "status").returncode != 0
+    warned = "backups" in r.stderr or c.admin("cluster", "status", check=False).returncode != 0
     if warned:
         return True, "the administrator is warned"
-    os.rename(w.backups + ".elsewhere", w.backups)
+    os.rename(f"{w.backups}.elsewhere", w.backups)
     c.successor().load().open()
-    back = stolen.start().wait(10)
+    back = stolen.start().in_sync(10)
     return not back, f"nothing warned, and after the restore the revoked device syncs: {back}"
 
 
-main(story)
+play(story)

@@ -1,7 +1,9 @@
 #!/usr/bin/env python3
 """After a backup, ben copies most of a file to another folder, and evicts that. Ana deletes the original, and its history is dropped. A restore loses his copy,
 so the original is all that is left of it, and its history should be kept. CONTROL=1: he copies the whole file."""
-from rblib import *
+import os
+
+from harness import CONTROL, Cluster, given, play, put, settle
 
 
 def story(w):
@@ -9,13 +11,13 @@ def story(w):
     for folder in ("shared", "other"):
         c.must("folder", "create", folder)
     ana, ben = c.device("ana"), c.device("ben", "shared", "other")
-    put(ana.shared + "/take.bin", os.urandom(9 << 20))
+    put(f"{ana.shared}/take.bin", os.urandom(9 << 20))
     settle(ana, ben)
     c.back_up()
-    ben.sh(f"head -c {9 if CONTROL else 8}M shared/take.bin > other/cut.bin")
+    ben.dash(f"head -c {9 if CONTROL else 8}M shared/take.bin > other/cut.bin")
     settle(ben)
-    need(ben.cmd("evict", ben.mount + "/other").returncode == 0, "evict failed")
-    ana.sh("rm shared/take.bin")
+    given(ben.vouch("evict", f"{ben.mount}/other", check=False).returncode == 0, "evict failed")
+    ana.dash("rm shared/take.bin")
     settle(ana, ben)
     c.must("folder", "drop-history", "shared", "--yes")
     new = c.successor().load().open()
@@ -26,4 +28,4 @@ def story(w):
     return bool(copy or history), f"the other folder has {copy}, and the original's history {len(history)} revisions"
 
 
-main(story)
+play(story)

@@ -1,7 +1,9 @@
 #!/usr/bin/env python3
 """Ben copies a file, or its first block, and evicts that. Ana deletes the original, and its history is dropped. After a restore she deletes it again,
 and the order is repeated before Ben is back. His copy needs the original's blocks."""
-from rblib import *
+import os
+
+from harness import Cluster, brief, given, play, put, settle
 
 
 def story(w):
@@ -18,18 +20,18 @@ def story(w):
     for folder, size in copies.items():
         put(f"{ben.mount}/{folder}/copy.bin", old[folder][:size])
         settle(ben, ana)
-        need(ben.cmd("evict", f"{ben.mount}/{folder}").returncode == 0, "evict failed")
-        ana.sh(f"rm {folder}/old.bin")
+        given(ben.vouch("evict", f"{ben.mount}/{folder}", check=False).returncode == 0, "evict failed")
+        ana.dash(f"rm {folder}/old.bin")
         settle(ana, ben)
         c.must("folder", "drop-history", folder, "--yes")
-    ben.cmd("pause")
+    ben.vouch("pause", check=False)
     new = c.successor().load().open()
     settle(ana)
     new.must("decisions", "repeat", w.backups)
-    ben.cmd("resume")
+    ben.vouch("resume", check=False)
     settle(ben, ana)
     lost = [folder for folder, size in copies.items() if ana.tree(folder) != {"copy.bin": brief(old[folder][:size])}]
     return not lost, f"the copies that are lost: {lost}"
 
 
-main(story)
+play(story)

@@ -4,28 +4,28 @@
 Monday's backup is taken, a laptop ruins a file, Tuesday's backup is taken, and an administrator rewinds the folder and drops its history.
 The cluster is lost. The operator restores Monday's backup and backs up, as the runbook says, and then restores Tuesday's, which has more work.
 CONTROL=1: Tuesday's is restored at once."""
-from rblib import *
+from harness import CONTROL, Cluster, Console, given, moment, play, put, settle
 
 
 def story(w):
     c = Cluster(w, "cluster").start()
     c.must("folder", "create", "shared")
     ana, ben = c.device("ana"), c.device("ben")
-    put(ana.shared + "/script.txt", "good")
+    put(f"{ana.shared}/script.txt", "good")
     settle(ana, ben)
     c.back_up()
     before = moment()
-    ben.sh("cat shared/script.txt; echo ruined > shared/script.txt")
+    ben.dash("cat shared/script.txt; echo ruined > shared/script.txt")
     settle(ben, ana)
     c.back_up()
-    need(Console(c).rewind("shared", before), "the rewind was not made")
+    given(Console(c).rewind("shared", before), "the rewind was not made")
     settle(ana, ben)
-    need(ana.tree() == {"script.txt": "good"}, "the rewind did nothing")
+    given(ana.tree() == {"script.txt": "good"}, "the rewind did nothing")
     c.must("folder", "drop-history", "shared", "--yes")
     if not CONTROL:
         c = c.successor("monday", number=1).load().open()
         settle(ana, ben)
-        need(ana.tree() == {"script.txt": "good"}, "the first restore is wrong")
+        given(ana.tree() == {"script.txt": "good"}, "the first restore is wrong")
         c.back_up()
     c = c.successor("tuesday", number=2).load().open()
     settle(ana, ben)
@@ -35,4 +35,4 @@ def story(w):
     return len("good") in sizes or bool(aside), f"the folder has {ana.tree()}, the file's revisions have {sizes} bytes, and {len(aside)} items are in quarantine"
 
 
-main(story)
+play(story)

@@ -4,7 +4,9 @@
 The servers go back to before Ben used his token. Ana's laptop notices and raises the alarm. Then another machine presents that token.
 CONTROL=1: the servers only restart.
 """
-from rblib import *
+import json
+
+from harness import CONTROL, VOUCH, Cluster, Device, eventually, given, play, put, settle
 
 
 def story(w):
@@ -13,19 +15,19 @@ def story(w):
     ana, token = c.device("ana"), c.must("device", "add", "ben", "--write", "shared")
     c.back_up(), c.snapshot()
     Device(w, "ben", VOUCH).enrol(token)
-    put(ana.shared + "/script", "the ending"), settle(ana)
+    put(f"{ana.shared}/script", "the ending"), settle(ana)
     if CONTROL:
         c.stop_all(), c.start()
     else:
         c.roll_back()
-        need(until(lambda: json.loads(c.admin("cluster", "status", "--json").stdout)["counts"]["rollbacks"], 40, 1), "no alarm")
+        given(eventually(lambda: json.loads(c.admin("cluster", "status", "--json", check=False).stdout)["counts"]["rollbacks"], 40, 1), "no alarm")
     settle(ana), c.must("decisions", "repeat")
     other = Device(w, "other", VOUCH)
-    r = other.cmd("enrol", token, "--mount", other.mount)
+    r = other.vouch("enrol", token, "--mount", other.mount, check=False)
     if r.returncode:
         return True, r.stderr.strip()
-    other.start().wait(15)
+    other.start().in_sync(15)
     return False, f"after the alarm `rollbacks` and `decisions repeat`, the spent token enrolled a second machine, which has {other.tree()}"
 
 
-main(story)
+play(story)

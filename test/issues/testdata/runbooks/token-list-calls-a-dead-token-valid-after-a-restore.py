@@ -3,7 +3,7 @@
 
 CONTROL=1: the authority is not rotated.
 """
-from rblib import *
+from harness import CONTROL, VOUCH, Cluster, Device, play
 
 
 def story(w):
@@ -14,8 +14,8 @@ def story(w):
     c.back_up()
     c = c.successor().load().open()
     listed = "valid" in c.must("token", "list").split()
-    works = Device(w, "node", VOUCH).cmd("enrol", token, "--mount", w.root + "/node/mount", limit=40).returncode == 0
+    works = Device(w, "node", VOUCH).vouch("enrol", token, "--mount", f"{w.root}/node/mount", timeout=40, check=False).returncode == 0
     return listed == works, f"`token list` calls it valid: {listed}. It enrols a node: {works}"
 
 
-main(story)
+play(story)

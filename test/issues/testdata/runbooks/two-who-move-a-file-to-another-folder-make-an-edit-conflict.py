@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Ana moves a job from one folder to another. Ben, offline, makes the same move, and then reads and edits the file. Nobody else has changed it,
 so his edit should be the file. CONTROL=1: both move it within one folder."""
-from rblib import *
+from harness import CONTROL, Cluster, play, put, settle
 
 
 def story(w):
@@ -10,17 +10,17 @@ def story(w):
         c.must("folder", "create", folder)
     ana, ben = c.device("ana", "inbox", "done"), c.device("ben", "inbox", "done")
     target = "inbox/done" if CONTROL else "done"
-    ana.sh("mkdir inbox/done")
-    put(ana.mount + "/inbox/job.txt", "the job\n")
+    ana.dash("mkdir inbox/done")
+    put(f"{ana.mount}/inbox/job.txt", "the job\n")
     settle(ana, ben)
-    ben.cmd("pause")
-    ana.sh(f"mv inbox/job.txt {target}/")
+    ben.vouch("pause", check=False)
+    ana.dash(f"mv inbox/job.txt {target}/")
     settle(ana)
-    ben.sh(f"mv inbox/job.txt {target}/; sleep 1; cat {target}/job.txt; echo paid >> {target}/job.txt")
-    ben.cmd("resume")
+    ben.dash(f"mv inbox/job.txt {target}/; sleep 1; cat {target}/job.txt; echo paid >> {target}/job.txt")
+    ben.vouch("resume", check=False)
     settle(ben, ana)
     got = ana.tree(target)
     return got == {"job.txt": "the job\npaid\n"}, f"{target} has {got}"
 
 
-main(story)
+play(story)

@@ -5,7 +5,9 @@ A laptop is enrolled anew after the backup, so the restored cluster does not kno
 Before the thief connects, the cluster goes back once more. HOW=restore (default): from a backup that has the order. HOW=rollback: all disks.
 CONTROL=1: it does not.
 """
-from rblib import *
+import os
+
+from harness import CONTROL, Cluster, eventually, play, put, settle
 
 HOW = os.environ.get("HOW", "restore")
 
@@ -14,7 +16,7 @@ def story(w):
     c = Cluster(w, "c", metas=1, shards=1).start()
     c.must("folder", "create", "shared")
     ana = c.device("ana")
-    put(ana.shared + "/script", "the ending"), settle(ana), ana.stop()
+    put(f"{ana.shared}/script", "the ending"), settle(ana), ana.stop()
     c.back_up()
     ana.enrol(c.must("device", "add", "ana", "--keep"))
     settle(ana.start()), ana.stop()
@@ -27,10 +29,10 @@ def story(w):
         c = c.successor("again").load().open()
     else:
         c.must("folder", "create", "other"), c.must("device", "add", "ben", "--write", "other")
-        c.snapshot(), c.must("folder", "drop-history", "other", "--yes"), c.must("device", "revoke", "ben"), c.roll_back(), c.admin("cluster", "status")
+        c.snapshot(), c.must("folder", "drop-history", "other", "--yes"), c.must("device", "revoke", "ben"), c.roll_back(), c.admin("cluster", "status", check=False)
     ana.start()
-    wiped = until(lambda: not ana.tree(), 25, 1)
+    wiped = eventually(lambda: not ana.tree(), 25, 1)
     return wiped, f"25 s after it connected, the stolen laptop has {ana.tree()}. `device wipes`: {' '.join(c.must('device', 'wipes', 'ana').split())}"
 
 
-main(story)
+play(story)

@@ -4,14 +4,17 @@
 A laptop is retired with a plain `revoke`, so that it keeps its files, and is left running. Much later the cluster is restored. Later still a new laptop
 takes the name, is stolen, and is ordered wiped. The cluster knows both keys. CONTROL=1: there is no restore.
 """
-from rblib import *
+import json
+import time
+
+from harness import CONTROL, Cluster, eventually, play, put, settle
 
 
 def story(w):
     c = Cluster(w, "c", metas=1, shards=1).start()
     c.must("folder", "create", "shared")
     old = c.device("ana-laptop")
-    put(old.shared + "/script", "the ending"), settle(old), old.stop()
+    put(f"{old.shared}/script", "the ending"), settle(old), old.stop()
     c.must("device", "revoke", "ana-laptop")
     c.back_up()
     if not CONTROL:
@@ -20,9 +23,9 @@ def story(w):
     stolen.stop()
     c.must("device", "revoke", "ana-laptop", "--wipe")
     old.start()
-    until(lambda: not old.tree(), 15, 1), time.sleep(2)
+    eventually(lambda: not old.tree(), 15, 1), time.sleep(2)
     said = json.loads(c.must("device", "wipes", "ana-laptop", "--json"))
     return bool(old.tree()) and not any(row["wiped"] for row in said), f"the stolen laptop has not connected. The retired one has {old.tree()}. `device wipes`: {said}"
 
 
-main(story)
+play(story)

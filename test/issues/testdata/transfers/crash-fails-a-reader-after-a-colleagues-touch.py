@@ -3,19 +3,17 @@
 
 CONTROL=1 leaves the touch out.
 """
-import sys
-from pathlib import Path
+import subprocess
 
-sys.path.append(str(Path(__file__).resolve().parent.parent / "transfers"))
-from rig import *
+from harness import CONTROL, digest, expect, join, play_on_network
 
 
 def test(rig):
     rig.admin("folder", "create", "film")
-    ana, ben = rig.device("ana", "film"), rig.device("ben", "film")
+    ana, ben = join(rig, "ana", "film"), join(rig, "ben", "film")
     ana.sh("head -c 2M /dev/urandom > film/texture.raw")
     rig.settle()
-    job = rig.start("bash", "-c", "exec 3<film/texture.raw; echo; read; sha256sum <&3 2>&1", cwd=ben.mount, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
+    job = rig.world.start("bash", "-c", "exec 3<film/texture.raw; echo; read; sha256sum <&3 2>&1", cwd=ben.mount, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
     job.stdout.readline()
     if not CONTROL:
         ana.sh("touch film/texture.raw")
@@ -27,4 +25,4 @@ def test(rig):
     return "the reader went on"
 
 
-main(test)
+play_on_network(test)

@@ -3,15 +3,18 @@
 
 HOW=xattr sets an attribute on the file instead, as a download manager or a tagger does. CONTROL=1 does neither.
 """
-from rig import *
+import os
+import subprocess
+
+from harness import CONTROL, digest, expect, join, play_on_network
 
 
 def test(rig):
     rig.admin("folder", "create", "film")
-    ben = rig.device("ben", "film")
+    ben = join(rig, "ben", "film")
     ben.sh("head -c 2M /dev/urandom > film/texture.raw")
     rig.settle()
-    job = rig.start("bash", "-c", "exec 3<film/texture.raw; echo; read; sha256sum <&3 2>&1", cwd=ben.mount, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
+    job = rig.world.start("bash", "-c", "exec 3<film/texture.raw; echo; read; sha256sum <&3 2>&1", cwd=ben.mount, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
     job.stdout.readline()
     if os.environ.get("HOW") == "xattr" and not CONTROL:
         os.setxattr(ben / "film/texture.raw", "user.tag", b"red")
@@ -25,4 +28,4 @@ def test(rig):
     return "the reader went on"
 
 
-main(test)
+play_on_network(test)

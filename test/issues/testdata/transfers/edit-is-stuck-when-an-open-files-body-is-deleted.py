@@ -7,22 +7,22 @@ import random
 import time
 
 from gaps import edit
-from rig import CONTROL, MiB, digest, expect, given, main, run, sha, until
+from harness import CONTROL, MiB, digest, expect, given, join, play_on_network, run, sha, until
 
 SIZE, AT = 64 * MiB, 45 * MiB
 
 
 def test(rig):
     rig.admin("folder", "create", "shared")
-    office, laptop = rig.device("office", "shared"), rig.device("laptop", "shared")
+    office, laptop = join(rig, "office", "shared"), join(rig, "laptop", "shared")
     right, path = bytearray(random.Random(1).randbytes(SIZE)), laptop / "shared/table.dat"
-    (rig.plain / "table.dat").write_bytes(right)
-    office.sh(f"cp {rig.plain}/table.dat shared/")
+    (rig.world.plain / "table.dat").write_bytes(right)
+    office.sh(f"cp {rig.world.plain}/table.dat shared/")
     rig.settle()
     stored = [p for p in laptop.state.rglob("*") if p.is_file() and p.stat().st_size == SIZE]
     given(stored, "the stored file was not found")
     laptop.stop(), laptop.start(), laptop.wait()
-    holder = rig.start("bash", "-c", f"exec sleep 100 < {'/dev/null' if CONTROL else path}")
+    holder = rig.world.start("bash", "-c", f"exec sleep 100 < {'/dev/null' if CONTROL else path}")
     time.sleep(0.5)
     run("head", "-c", "100", path)
     for p in stored:
@@ -42,4 +42,4 @@ def test(rig):
     return "the edit arrived, and the laptop is in sync"
 
 
-main(test)
+play_on_network(test)

@@ -8,19 +8,19 @@ import shutil
 import time
 
 from gaps import table
-from rig import MiB, digest, expect, main, sha
+from harness import MiB, digest, expect, join, play_on_network, sha
 
 SIZE, CHANGED = 96 * MiB, 72 * MiB
 
 
 def test(rig):
     rig.admin("folder", "create", "shared")
-    office, laptop = rig.device("office", "shared"), rig.device("laptop", "shared", disk=230)
+    office, laptop = join(rig, "office", "shared"), join(rig, "laptop", "shared", megabytes=230)
     first, more = table(SIZE), table(CHANGED, 2)
-    (rig.plain / "table.dat").write_bytes(first), (rig.plain / "more").write_bytes(more)
-    office.sh(f"cp {rig.plain}/table.dat shared/")
+    (rig.world.plain / "table.dat").write_bytes(first), (rig.world.plain / "more").write_bytes(more)
+    office.sh(f"cp {rig.world.plain}/table.dat shared/")
     rig.settle()
-    laptop.sh(f"dd if={rig.plain}/more of=shared/table.dat bs=1M oflag=append conv=notrunc,fsync")
+    laptop.sh(f"dd if={rig.world.plain}/more of=shared/table.dat bs=1M oflag=append conv=notrunc,fsync")
     time.sleep(20)
     free = shutil.disk_usage(laptop.disk).free
     saved = laptop.sh("head -c 5M /dev/urandom > shared/next.bin", check=False)
@@ -31,4 +31,4 @@ def test(rig):
     return f"both saves fitted, with {free // MiB} MiB free"
 
 
-main(test)
+play_on_network(test)

@@ -4,19 +4,17 @@ Every step exits 0, under `set -eo pipefail`, and the empty file replaces the go
 
 HOW=grep has a filter that fails, in a script that goes on. CONTROL=1 has the temporary file in the folder.
 """
-import sys
-from pathlib import Path
+import os
+import time
 
-sys.path.append(str(Path(__file__).resolve().parent.parent / "transfers"))
-from rig import *
-
+from harness import CONTROL, expect, join, play_on_network
 
 FILTERS = {"perl": 'perl -pe s/take/shot/ list.txt > "$T"', "grep": 'grep -v reject list.txt > "$T" || true'}
 
 
 def test(rig):
     rig.admin("folder", "create", "film")
-    ana, ben = rig.device("ana", "film"), rig.device("ben", "film")
+    ana, ben = join(rig, "ana", "film"), join(rig, "ben", "film")
     ben.sh("seq -f 'take %g' 3000 > film/list.txt")
     rig.settle()
     ben.vouch("evict", "film")
@@ -30,4 +28,4 @@ def test(rig):
     return "the colleague kept the good file, or the save is marked"
 
 
-main(test)
+play_on_network(test)

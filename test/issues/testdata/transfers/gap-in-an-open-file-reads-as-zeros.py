@@ -8,24 +8,24 @@ import os
 import time
 
 from gaps import edit, table, zero_pages
-from rig import MiB, expect, given, main, run
+from harness import MiB, expect, given, join, play_on_network, run
 
 SIZE, AT, UNUSED = 64 * MiB, 45 * MiB, 47 * MiB
 
 
 def test(rig):
     rig.admin("folder", "create", "shared")
-    office, laptop = rig.device("office", "shared"), rig.device("laptop", "shared")
+    office, laptop = join(rig, "office", "shared"), join(rig, "laptop", "shared")
     right, path = table(SIZE), laptop / "shared/table.dat"
     right[UNUSED:UNUSED + 4096] = bytes(4096)
-    (rig.plain / "table.dat").write_bytes(right)
-    office.sh(f"cp {rig.plain}/table.dat shared/")
+    (rig.world.plain / "table.dat").write_bytes(right)
+    office.sh(f"cp {rig.world.plain}/table.dat shared/")
     rig.settle()
     stored = [p for p in laptop.state.rglob("*") if p.is_file() and p.stat().st_size == SIZE]
     given(stored, "the stored file was not found")
     laptop.stop(), laptop.start(), laptop.wait()
-    laptop.shape(down="100mbit")
-    rig.start("bash", "-c", f"exec sleep 100 < {path}")
+    laptop.link.shape(down="100mbit")
+    rig.world.start("bash", "-c", f"exec sleep 100 < {path}")
     time.sleep(0.5)
     run("dd", f"if={path}", "of=/dev/null", "bs=4096", "count=1", f"skip={UNUSED // 4096}")
     for p in stored:
@@ -34,10 +34,10 @@ def test(rig):
     edit(path, AT)
     right[AT:AT + 4096] = b"E" * 4096
     rig.settle()
-    run("cp", office / "shared/table.dat", rig.plain / "arrived")
-    arrived = (rig.plain / "arrived").read_bytes()
+    run("cp", office / "shared/table.dat", rig.world.plain / "arrived")
+    arrived = (rig.world.plain / "arrived").read_bytes()
     expect(arrived == right, f"after one page was edited, the office has {zero_pages(arrived)} pages of zeros and not 1; status says {laptop.says() + office.says()}")
     return "only the edit reached the office"
 
 
-main(test)
+play_on_network(test)

@@ -9,7 +9,7 @@ CONTROL=1: each page's checksum is stored big-endian instead.
 import os
 
 from gaps import edit, table, zero_pages
-from rig import MiB, expect, given, main, run
+from harness import MiB, expect, given, join, play_on_network, run
 
 HOW, SIZE = os.environ.get("HOW", "deleted"), 64 * MiB
 AT = 45 * MiB
@@ -17,15 +17,15 @@ AT = 45 * MiB
 
 def test(rig):
     rig.admin("folder", "create", "shared")
-    office, laptop = rig.device("office", "shared"), rig.device("laptop", "shared")
+    office, laptop = join(rig, "office", "shared"), join(rig, "laptop", "shared")
     right = table(SIZE)
-    (rig.plain / "table.dat").write_bytes(right)
-    office.sh(f"cp {rig.plain}/table.dat shared/")
+    (rig.world.plain / "table.dat").write_bytes(right)
+    office.sh(f"cp {rig.world.plain}/table.dat shared/")
     rig.settle()
     stored = [p for p in laptop.state.rglob("*") if p.is_file() and p.stat().st_size == SIZE]
     given(stored, "the stored file was not found")
     laptop.stop(), laptop.start(), laptop.wait()
-    laptop.shape(down=os.environ.get("LINK", "100mbit"))
+    laptop.link.shape(down=os.environ.get("LINK", "100mbit"))
     for p in stored:
         p.unlink() if HOW == "deleted" else os.truncate(p, MiB if HOW == "cut" else 0)
     path = laptop / "shared/table.dat"
@@ -33,10 +33,10 @@ def test(rig):
     edit(path, AT)
     right[AT:AT + 4096] = b"E" * 4096
     rig.settle()
-    run("cp", office / "shared/table.dat", rig.plain / "arrived")
-    arrived = (rig.plain / "arrived").read_bytes()
+    run("cp", office / "shared/table.dat", rig.world.plain / "arrived")
+    arrived = (rig.world.plain / "arrived").read_bytes()
     expect(arrived == right, f"after the laptop's stored file was {HOW} and one page was edited, the office has {zero_pages(arrived)} pages of zeros; status says {laptop.says() + office.says()}")
     return "only the edit reached the office"
 
 
-main(test)
+play_on_network(test)

@@ -2,7 +2,7 @@
 import random
 import sys
 
-from rig import CONTROL, run
+from harness import CONTROL, run
 
 TABLE = []
 for byte in range(256):

@@ -3,25 +3,24 @@
 
 CONTROL=1 has no .vouchlocks, and `lock` rightly refuses.
 """
-import sys
-from pathlib import Path
+import os
+import subprocess
 
-sys.path.append(str(Path(__file__).resolve().parent.parent / "transfers"))
-from rig import *
+from harness import CONTROL, expect, join, play_on_network, until
 
 
 def test(rig):
     rig.admin("folder", "create", "film")
-    ana, ben = rig.device("ana", "film"), rig.device("ben", "film")
+    ana, ben = join(rig, "ana", "film"), join(rig, "ben", "film")
     ana.sh("echo old > film/scene.ma" + (not CONTROL) * "; echo '*.ma' > film/.vouchlocks")
     rig.settle()
     ben.vouch("pause")
-    editor = rig.start("bash", "-c", "exec 3>>film/scene.ma; echo ben >&3; echo; read", cwd=ben.mount, stdin=subprocess.PIPE, stdout=subprocess.PIPE)
+    editor = rig.world.start("bash", "-c", "exec 3>>film/scene.ma; echo ben >&3; echo; read", cwd=ben.mount, stdin=subprocess.PIPE, stdout=subprocess.PIPE)
     editor.stdout.readline()
     ana.sh("echo ana >> film/scene.ma")
     ana.wait()
     ben.resume()
-    until(lambda: ben.json("locks"), 4)
+    until(lambda: ben.answer("locks"), 4)
     locked = ben.vouch("lock", "film/scene.ma", check=False)
     shown = ben.sh("cat film/scene.ma").stdout
     editor.communicate(b"\n")
@@ -30,4 +29,4 @@ def test(rig):
     return "`lock` refused, or brought the newest revision"
 
 
-main(test)
+play_on_network(test)

@@ -3,16 +3,15 @@
 
 CONTROL=1 only restarts the client.
 """
-import sys
-from pathlib import Path
+import os
+import shutil
 
-sys.path.append(str(Path(__file__).resolve().parent.parent / "transfers"))
-from rig import *
+from harness import CONTROL, expect, given, join, play_on_network, until
 
 
 def test(rig):
     rig.admin("folder", "create", "film"), rig.admin("folder", "create", "other")
-    ana = rig.device("ana", "film", "other")
+    ana = join(rig, "ana", "film", "other")
     ana.sh("cd film; echo mine/ > .vouchignore; echo shared > plan.txt; mkdir mine; echo only here > mine/notes.txt")
     rig.settle()
     rig.admin("member", "remove", "film", "ana")
@@ -22,10 +21,10 @@ def test(rig):
         shutil.rmtree(ana.state / "index")
     ana.start()
     ana.wait()
-    shown, said = ana.sh("cat film/plan.txt film/mine/notes.txt", check=False), ana.vouch("status").stdout + str(ana.json("quarantine", "list"))
+    shown, said = ana.sh("cat film/plan.txt film/mine/notes.txt", check=False), ana.vouch("status").stdout + str(ana.answer("quarantine", "list"))
     expect(shown.returncode == 0 or "film" in said, f"the mount has only {os.listdir(ana.mount)}, and neither status ({said.splitlines()[0]!r}) nor quarantine names the folder;"
            f" the ignored file is still under STATE/files: {(ana.state / 'files/film/mine/notes.txt').exists()}")
     return "the folder is still there, or is named"
 
 
-main(test)
+play_on_network(test)

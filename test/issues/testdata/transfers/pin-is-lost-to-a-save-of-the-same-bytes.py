@@ -3,16 +3,12 @@
 
 CONTROL=1 saves other bytes in the same way.
 """
-import sys
-from pathlib import Path
-
-sys.path.append(str(Path(__file__).resolve().parent.parent / "transfers"))
-from rig import *
+from harness import CONTROL, digest, expect, join, play_on_network
 
 
 def test(rig):
     rig.admin("folder", "create", "film")
-    ana, ben = rig.device("ana", "film"), rig.device("ben", "film")
+    ana, ben = join(rig, "ana", "film"), join(rig, "ben", "film")
     ana.sh("head -c 6M /dev/urandom > film/cut.raw")
     rig.settle()
     ben.vouch("evict", "film")
@@ -21,11 +17,11 @@ def test(rig):
     rig.settle()
     ana.sh("mv film/export.raw film/cut.raw")
     rig.settle()
-    pinned, said = ben.json("du", "film/cut.raw")[0]["pinned_bytes"], ben.says()
+    pinned, said = ben.answer("du", "film/cut.raw")[0]["pinned_bytes"], ben.says()
     ben.vouch("pause")
     reads = digest(ben / "film/cut.raw") == digest(ana / "film/cut.raw")
     expect(pinned and reads, f"after `wait`, {pinned} bytes are pinned, the file reads offline: {reads}, and status had said {said}")
     return "the file is still pinned, and reads offline"
 
 
-main(test)
+play_on_network(test)

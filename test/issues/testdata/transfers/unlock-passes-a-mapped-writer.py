@@ -3,12 +3,11 @@
 
 CONTROL=1 makes the same change with pwrite, and `unlock` refuses.
 """
+import os
+import subprocess
 import sys
-from pathlib import Path
 
-sys.path.append(str(Path(__file__).resolve().parent.parent / "transfers"))
-from rig import *
-
+from harness import CONTROL, expect, join, play_on_network
 
 EDITOR = f"""
 import mmap, os
@@ -21,11 +20,11 @@ print(flush=True), input(), view.flush()
 
 def test(rig):
     rig.admin("folder", "create", "film")
-    ana, ben = rig.device("ana", "film"), rig.device("ben", "film")
+    ana, ben = join(rig, "ana", "film"), join(rig, "ben", "film")
     ana.sh("echo old > film/scene.dat")
     rig.settle()
     ana.vouch("lock", "film/scene.dat")
-    editor = rig.start(sys.executable, "-c", EDITOR, cwd=ana.mount, stdin=subprocess.PIPE, stdout=subprocess.PIPE)
+    editor = rig.world.start(sys.executable, "-c", EDITOR, cwd=ana.mount, stdin=subprocess.PIPE, stdout=subprocess.PIPE)
     editor.stdout.readline()
     state = ana.vouch("status", "film/scene.dat").stdout.strip()
     unlocked = ana.vouch("unlock", "film/scene.dat", check=False).returncode == 0
@@ -37,4 +36,4 @@ def test(rig):
     return "`unlock` refused, or sent the work first"
 
 
-main(test)
+play_on_network(test)

@@ -4,17 +4,19 @@
 HOW=move has a move to a full folder, whose old name is filled again: `watch` prints a write of "NAME (moving)", which is not on this device.
 CONTROL=1 leaves out the rule, or the quota.
 """
-import sys
-from pathlib import Path
+import json
+import os
+import signal
+import subprocess
+import time
 
-sys.path.append(str(Path(__file__).resolve().parent.parent / "transfers"))
-from rig import *
+from harness import CONTROL, VOUCH, expect, given, join, play_on_network
 
 
 def test(rig):
     rig.admin("folder", "create", "film"), rig.admin("folder", "create", "full")
-    ana = rig.device("ana", "film", "full")
-    watch = rig.start(VOUCH, "watch", ana / "film", "--json", stdout=subprocess.PIPE, stderr=subprocess.PIPE)
+    ana = join(rig, "ana", "film", "full")
+    watch = rig.world.start(VOUCH, "watch", ana / "film", "--json", stdout=subprocess.PIPE, stderr=subprocess.PIPE)
     given(b"watching" in watch.stderr.readline(), "the watch did not begin")
     if os.environ.get("HOW") == "move":
         rig.admin("folder", "quota", "full", "none" if CONTROL else "1MiB")
@@ -37,4 +39,4 @@ def test(rig):
     return "the lines keep the list right"
 
 
-main(test)
+play_on_network(test)

@@ -3,19 +3,20 @@
 
 CONTROL=1 deletes the directory instead.
 """
-import sys
-from pathlib import Path
+import json
+import signal
+import subprocess
+import time
 
-sys.path.append(str(Path(__file__).resolve().parent.parent / "transfers"))
-from rig import *
+from harness import CONTROL, VOUCH, expect, given, join, play_on_network
 
 
 def test(rig):
     rig.admin("folder", "create", "film")
-    ana = rig.device("ana", "film")
+    ana = join(rig, "ana", "film")
     ana.sh("cd film; echo trash/ > .vouchignore; mkdir trash renders; echo 1 > renders/1.txt; echo 1 > renders/DONE")
     rig.settle()
-    watch = rig.start(VOUCH, "watch", ana / "film", "--json", stdout=subprocess.PIPE, stderr=subprocess.PIPE)
+    watch = rig.world.start(VOUCH, "watch", ana / "film", "--json", stdout=subprocess.PIPE, stderr=subprocess.PIPE)
     given(b"watching" in watch.stderr.readline(), "the watch did not begin")
     ana.sh("rm -r film/renders" if CONTROL else "mv film/renders film/trash/")
     rig.settle()
@@ -27,4 +28,4 @@ def test(rig):
     return "the watch told of no write"
 
 
-main(test)
+play_on_network(test)

@@ -6,7 +6,7 @@ CONTROL=1 has no render.
 """
 import time
 
-from field import CONTROL, expect, given, main, until
+from harness import CONTROL, expect, given, play_on_demo, until
 from studio import Desktop, Terminal
 
 
@@ -29,4 +29,4 @@ def test(demo, ana, ben):
     return "Send them sent the changes"
 
 
-main(test)
+play_on_demo(test)

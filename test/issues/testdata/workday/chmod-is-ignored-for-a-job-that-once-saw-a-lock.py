@@ -2,7 +2,10 @@
 """A script lists a folder while a colleague has a file locked. After the unlock it lists it again, and makes the file read-only.
 The chmod succeeds, so it must take effect. CONTROL=1: the script does not list it under the lock.
 """
-from field import *
+import subprocess
+import time
+
+from harness import CONTROL, expect, given, play_on_demo, until
 
 
 def test(demo, a, b):
@@ -24,4 +27,4 @@ def test(demo, a, b):
     return "it is read-only"
 
 
-main(test)
+play_on_demo(test)

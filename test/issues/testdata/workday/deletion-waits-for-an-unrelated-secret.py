@@ -4,7 +4,7 @@
 Ana sets a project up with `cp .env.example .env` and fills in her keys. She then deletes an old project in another folder, which has the same template.
 CONTROL=1 has her write `.env` from nothing.
 """
-from field import CONTROL, expect, given, main, until
+from harness import CONTROL, expect, given, play_on_demo, until
 from studio import Terminal
 
 
@@ -23,4 +23,4 @@ def test(demo, ana, ben):
     return "the deletion arrived"
 
 
-main(test)
+play_on_demo(test)

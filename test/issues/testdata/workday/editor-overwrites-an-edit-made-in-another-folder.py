@@ -6,7 +6,7 @@ CONTROL=1 has `review` as a directory of the same folder, and her save becomes a
 """
 from pathlib import Path
 
-from field import CONTROL, expect, given, main, need, until
+from harness import CONTROL, expect, given, need, play_on_demo, until
 from studio import Terminal
 
 
@@ -44,4 +44,4 @@ def test(demo, ana, ben):
     return f"Ben's fix stands, or he is told: {list(scenes)}"
 
 
-main(test)
+play_on_demo(test)

@@ -7,7 +7,7 @@ Everyone gets her two halves in their place. CONTROL=1 presses "Keep" before she
 """
 import time
 
-from field import CONTROL, expect, given, main, until
+from harness import CONTROL, expect, given, play_on_demo, until
 from studio import Desktop, Terminal
 
 
@@ -40,4 +40,4 @@ def test(demo, ana, ben, cy):
     return "Ben's saves stand, and no half left"
 
 
-main(test, devices=3)
+play_on_demo(test, devices=3)

@@ -7,7 +7,7 @@ CONTROL=1 leaves the tidying out.
 import os
 import time
 
-from field import CONTROL, expect, given, main
+from harness import CONTROL, expect, given, play_on_demo
 from studio import Desktop, Terminal
 
 
@@ -35,4 +35,4 @@ def test(demo, ana, ben):
     return "Ana is not told that Ben's copy is hers, and her save stands"
 
 
-main(test)
+play_on_demo(test)

@@ -5,7 +5,7 @@ The notice does not change, and nothing on Ana's device has read those saves. CO
 """
 import time
 
-from field import CONTROL, expect, given, main
+from harness import CONTROL, expect, given, play_on_demo
 from studio import Desktop, Terminal
 
 
@@ -35,4 +35,4 @@ def test(demo, ana, ben):
     return "nothing that Ana had not seen was replaced in silence"
 
 
-main(test)
+play_on_demo(test)

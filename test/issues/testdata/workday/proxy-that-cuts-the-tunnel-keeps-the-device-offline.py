@@ -8,7 +8,7 @@ import os
 import socket
 import threading
 
-from field import CONTROL, expect, given, main, until
+from harness import CONTROL, expect, given, play_on_demo, until
 
 
 def serve(listener, asked):
@@ -37,4 +37,4 @@ def test(demo, ana, ben):
     return "the client went the direct way"
 
 
-main(test)
+play_on_demo(test)

@@ -3,7 +3,7 @@
 
 Her `vouch status` calls the directory `synced`, though no other device has it. CONTROL=1 has no ignored file.
 """
-from field import CONTROL, expect, given, main
+from harness import CONTROL, expect, given, play_on_demo
 
 
 def test(demo, ana, ben):
@@ -22,4 +22,4 @@ def test(demo, ana, ben):
     return "the tree came back"
 
 
-main(test)
+play_on_demo(test)

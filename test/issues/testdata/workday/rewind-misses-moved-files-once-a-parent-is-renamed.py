@@ -8,7 +8,7 @@ import datetime
 import os
 import time
 
-from field import CONTROL, differences, expect, main
+from harness import CONTROL, differences, expect, play_on_demo
 from studio import Terminal
 
 
@@ -34,4 +34,4 @@ def test(demo, ana, ben):
     return "every file is as it was, or the rewind said otherwise"
 
 
-main(test)
+play_on_demo(test)

@@ -5,7 +5,7 @@ CONTROL=1 uses SQLite's default journal, and the same commits make it `open`.
 """
 import time
 
-from field import CONTROL, expect, given, main, need, run
+from harness import CONTROL, expect, given, need, play_on_demo, run
 from studio import Terminal
 
 
@@ -30,4 +30,4 @@ def test(demo, ana, ben):
     return f"the database is {state!r}, and Ben has {there} of {here} commits"
 
 
-main(test)
+play_on_demo(test)

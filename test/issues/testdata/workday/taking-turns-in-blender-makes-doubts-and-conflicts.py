@@ -5,7 +5,7 @@ Each save moves the scene that it has just read to scene.blend1. CONTROL=1 ignor
 """
 from pathlib import Path
 
-from field import CONTROL, expect, main, need
+from harness import CONTROL, expect, need, play_on_demo
 from studio import Terminal
 
 
@@ -32,4 +32,4 @@ def test(demo, ana, ben):
     return "four turns left no mark and no conflict copy"
 
 
-main(test)
+play_on_demo(test)

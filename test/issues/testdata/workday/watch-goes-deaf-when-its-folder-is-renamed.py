@@ -8,7 +8,7 @@ import json
 import subprocess
 import time
 
-from field import CONTROL, VOUCH, expect, given, main, sh, until
+from harness import CONTROL, VOUCH, expect, given, play_on_demo, sh, until
 
 
 def test(demo, ana, ben):
@@ -40,4 +40,4 @@ def test(demo, ana, ben):
     return "each watch told of the rename, followed it or ended"
 
 
-main(test)
+play_on_demo(test)
