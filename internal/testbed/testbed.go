@@ -36,30 +36,34 @@ const Patience = 4 * time.Minute
 // Program is the vouch executable that Main built.
 var Program string
 
-// Main builds vouch and runs each test in a process of its own. Setting
-// VOUCH_TEST_RACE builds it with the race detector, whose reports then fail the test.
+// Main builds vouch, unless VOUCH_TEST_BUILT names it, and runs each test in a process of its own.
+// Setting VOUCH_TEST_RACE builds it with the race detector, whose reports then fail the test.
 func Main(m *testing.M) {
-	shareSlots()
-	if Program = os.Getenv(builtVariable); Program != "" {
-		os.Exit(apart.Run(m))
-	}
-	dir, err := os.MkdirTemp("", "vouch-test-")
-	if err == nil {
-		Program = filepath.Join(dir, "vouch")
-		err = demo.Build(Program, os.Getenv("VOUCH_TEST_RACE") != "")
-	}
-	code := 1
-	switch flag.Parse(); {
-	case err != nil:
+	code, err := buildAndRun(m)
+	if err != nil {
 		fmt.Fprintln(os.Stderr, err)
-	case *asUser && os.Geteuid() == 0:
-		code = rerunAsUser(dir)
-	default:
-		os.Setenv(builtVariable, Program)
-		code = apart.Run(m)
 	}
-	os.RemoveAll(dir)
 	os.Exit(code)
+}
+
+func buildAndRun(m *testing.M) (code int, _ error) {
+	shareSlots()
+	if Program = os.Getenv(builtVariable); Program == "" {
+		dir, err := os.MkdirTemp("", "vouch-test-")
+		if err != nil {
+			return 1, err
+		}
+		defer os.RemoveAll(dir)
+		Program = filepath.Join(dir, "vouch")
+		if err := errors.Join(os.Chmod(dir, 0o755), demo.Build(Program, os.Getenv("VOUCH_TEST_RACE") != "")); err != nil {
+			return 1, err
+		}
+		os.Setenv(builtVariable, Program)
+	}
+	if flag.Parse(); *asUser && os.Geteuid() == 0 {
+		return rerunAsUser()
+	}
+	return apart.Run(m), nil
 }
 
 // Bed is a running demo. It is stopped when the test ends.

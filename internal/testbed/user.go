@@ -18,15 +18,19 @@ const (
 //go:embed user.sh
 var userScript string
 
-// rerunAsUser runs this test program again as user.sh describes, and returns its exit code. Program is in dir.
-func rerunAsUser(dir string) int {
-	cmd := exec.Command("unshare", append([]string{"--mount", "bash", "-c", userScript, "user.sh", dir}, os.Args...)...)
+// rerunAsUser runs this test program again as user.sh describes.
+func rerunAsUser() (code int, _ error) {
+	dir, err := os.MkdirTemp("", "vouch-user-")
+	if err != nil {
+		return 1, err
+	}
+	defer os.RemoveAll(dir)
+	cmd := exec.Command("unshare", append([]string{"--mount", "bash", "-c", userScript, "user.sh", dir, Program}, os.Args...)...)
 	cmd.Stdout, cmd.Stderr = os.Stdout, os.Stderr
 	if err := cmd.Run(); err != nil {
-		fmt.Fprintln(os.Stderr, "as an ordinary user:", err)
-		return 1
+		return 1, fmt.Errorf("as an ordinary user: %w", err)
 	}
-	return 0
+	return 0, nil
 }
 
 // AsUser reports whether -as-user is in effect.

@@ -1,12 +1,12 @@
 # shellcheck shell=bash
-# user.sh DIR TESTS [FLAG]... runs a test program as a user that exists only in this mount namespace.
+# user.sh DIR VOUCH TESTS [FLAG]... runs a test program as a user that exists only in this mount namespace.
 #
 # The tests and all that they start have CAP_WAKE_ALARM, as a desktop's programs may, and are not dumpable.
-# DIR/vouch runs with neither. Each is enough to make /proc hide from the client how a program ended.
+# VOUCH runs with neither. Each is enough to make /proc hide from the client how a program ended.
 set -euo pipefail
 umask 022
-dir=$1 tests=$2 id=$((1000000000 + $$))
-shift 2
+dir=$1 program=$2 tests=$3 id=$((1000000000 + $$))
+shift 3
 
 chmod 755 "$dir"
 mkdir "$dir"/{home,own,package}
@@ -30,9 +30,9 @@ C
 cat >vouch <<SH
 #!/bin/sh
 unset LD_PRELOAD
-exec setpriv --inh-caps -all --ambient-caps -all '$dir/vouch' "\$@"
+exec setpriv --inh-caps -all --ambient-caps -all '$program' "\$@"
 SH
-chmod 755 vouch "$dir/vouch"
+chmod 755 vouch "$program"
 
 cd "$dir/package"
 install "$tests" "$dir/own/tests"

@@ -1,4 +1,4 @@
-"""Adds to transfers/rig.py: files whose 4 KiB pages each end with their own plain CRC-32C, and so have the sum of a page of zeros."""
+"""Files whose 4 KiB pages each end with their own plain CRC-32C, and so have the sum of a page of zeros."""
 import random
 import sys
 

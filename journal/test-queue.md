@@ -1,0 +1,33 @@
+# One queue for the tests, and one harness for the scripts
+
+**Problem.** A whole run took 20 to 24 minutes. Eight `go test` commands ran side by side, each with a guess at its share of the cores, and compilers ran beside
+tests that decide by the clock. The 445 scripts then ran alone, 13 at a time, on a machine that was mostly idle. The product that the testbed runs had no race detector.
+
+## The queue
+
+`test/queue` builds everything, and then runs one process for each test.
+
+| Choice | Why | Tried or weighed |
+|---|---|---|
+| Phases that never overlap | A simulated clock cannot be starved, so those tests go flat out. The others then meet no compiler but their own | `nice`, as before: it does not keep memory or the disk free |
+| The machine's run queue admits the next job | Tests differ a hundredfold in cost, and a table of weights would be right for one machine. A quarter of the cores' worth always run, so another program's load cannot stop the tests | Weights from measured processor time. On a loaded machine they came out a third of the truth, since the wall time grows and the work does not |
+| Longest first, by `lengths.tsv` | The longest job is two minutes. The table only orders, so a stale one costs time and nothing else | |
+| An ext4 image for each job | A client's `syncfs` flushed every other test's writes. Making and mounting one takes 36 ms | tmpfs is quicker still, but has no page cache to bypass and no fsync to get wrong |
+| A job fails unless its own test's name passes | Scripts are subtests, which no program lists. A wrong pattern would otherwise pass | |
+| `GOMAXPROCS` is left alone | With 4 in place of 32, three tests took 15.4 and 16.2 s of processor time against 19.7 and 18.1. That is not worth testing less of the product's concurrency | |
+
+The first trial ran 863 jobs on the real clock, nine at a time, beside other work that kept the load at 100 to 250. None failed.
+It also ran 79 of `test/e2e`'s tests against a raced product, and found no race. Those cost three times the plain ones, and one took 340 s, so 17 cheap ones that reach much of the product stay.
+
+## The harness
+
+Six harnesses, of 2,700 lines with their additions, became one of 1,200. A program rewrote the scripts' calls by their syntax trees, and about 40 were finished by hand.
+
+**What had to stay apart.** The client judges a save by the program that makes it. So `put` (by `dd`) and `save` (by the script), `bash -e` and `sh`, and a wait that lets
+errors pass and one that does not, each kept a name of their own. No script's actor changed. Where two harnesses differed in strictness, the stricter stayed: a node that does not stop, or a `wait` whose result nobody read on a demo, now fails its script.
+
+**Differences.** Every planned cluster has four threads a process, where they had 2, 4 or all. In the scripts about transfers each server now has its own address. A device has 40 s to start, where some had 60 or 90.
+
+**A find.** During the first run one script died of SIGKILL. The old harness ended each child's process group by its number, even minutes after the child had gone. This kernel has 32,768 numbers,
+and the tests used 1,200 a second, so a number came round in half a minute. That is the likely cause, and may be that of two deaths in earlier runs that nobody traced; the sender was not caught.
+Both the harness and the queue now kill by mount namespace, through a handle on the process.
