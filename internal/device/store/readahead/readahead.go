@@ -3,7 +3,6 @@ package readahead
 
 import (
 	"slices"
-	"time"
 
 	"vouch/internal/wire"
 )
@@ -18,24 +17,11 @@ const (
 	maxPart                   = wire.MaxInlineBlockBytes
 	// leastCharge allows for the round trip of a small part.
 	leastCharge = 64 << 10
-	// Any long reader gets usualAhead blocks ahead. A fast one gets what it reads in aheadTime, up to mostAhead,
-	// so that little is wasted, or in the way, when it stops or jumps.
-	usualAhead, mostAhead = 4, 16
-	aheadTime             = 250 * time.Millisecond
+	// maxAhead is in blocks.
+	maxAhead = 4
 )
 
-type streak struct {
-	start, end, bytes, ahead int64
-	began                    time.Time
-}
-
-func (s *streak) blocksAhead() int64 {
-	read := s.bytes / wire.BlockSize
-	if read < usualAhead {
-		return read
-	}
-	return max(usualAhead, min(2*read, mostAhead, read*int64(aheadTime)/int64(max(time.Since(s.began), 1))))
-}
+type streak struct{ start, end, bytes, ahead int64 }
 
 // Reads is those of one open file. The zero value is ready.
 type Reads struct {
@@ -60,15 +46,15 @@ func (r *Reads) Note(offset, length, fileSize int64) (plan Plan) {
 	}
 	s.start, s.end = min(s.start, offset), max(s.end, offset+length)
 	s.bytes = min(s.bytes+length, s.end-s.start) // Reading again is no progress.
-	if s.bytes > longStreak {
-		plan.First, plan.End = max(block+1, s.ahead), block+1+s.blocksAhead()
+	if s.bytes > longStreak {                    // No more is fetched ahead than has been read.
+		plan.First, plan.End = max(block+1, s.ahead), block+1+min(s.bytes/wire.BlockSize, maxAhead)
 		s.ahead = max(s.ahead, plan.End)
 	}
 	return plan
 }
 
 func (r *Reads) continued(offset, length int64) *streak {
-	s := streak{start: offset, end: offset, began: time.Now()}
+	s := streak{start: offset, end: offset}
 	if offset < wire.BlockSize && length >= slack/2 { // The kernel asks for a file's start in several such reads at once.
 		s.start = 0
 	}
@@ -76,7 +62,7 @@ func (r *Reads) continued(offset, length int64) *streak {
 		if offset > old.end+min(max(slack, 8*old.bytes), mostSlack) || offset+length < max(old.start, old.end-mostSlack) {
 			return false
 		}
-		s = streak{min(s.start, old.start), max(s.end, old.end), s.bytes + old.bytes, max(s.ahead, old.ahead), slices.MinFunc([]time.Time{s.began, old.began}, time.Time.Compare)}
+		s = streak{min(s.start, old.start), max(s.end, old.end), s.bytes + old.bytes, max(s.ahead, old.ahead)}
 		return true
 	})
 	r.streaks = slices.Insert(r.streaks[:min(len(r.streaks), maxStreaks-1)], 0, s)

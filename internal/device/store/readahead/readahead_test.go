@@ -2,8 +2,6 @@ package readahead
 
 import (
 	"testing"
-	"testing/synctest"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -24,20 +22,6 @@ func TestAReaderGetsPartsThenBlocksThenBlocksAhead(t *testing.T) {
 		}
 	}
 	require.Equal(t, []int64{13, 14, 15, 16}, ahead)
-}
-
-func TestOnlyAFastReaderGetsManyBlocksAhead(t *testing.T) {
-	for eachBlock, want := range map[time.Duration]int64{5 * time.Millisecond: 16, 25 * time.Millisecond: 10, time.Second: 4} {
-		synctest.Test(t, func(t *testing.T) {
-			var r Reads
-			var plan Plan
-			for block := range int64(20) {
-				plan = r.Note(block*wire.BlockSize, wire.BlockSize, wire.MaxFileSize)
-				time.Sleep(eachBlock)
-			}
-			require.Equal(t, want, plan.End-20)
-		})
-	}
 }
 
 func TestABlockIsFetchedWholeOnceItsPartsHaveCostAsMuch(t *testing.T) {
