@@ -239,6 +239,8 @@ func (k *keeper) confirm(in *fuse.InHeader) bool {
 	reply.Attr = fuse.Attr{Ino: n.Stamp.Inode, Size: uint64(n.Stamp.Size), Mode: unix.S_IFREG, Nlink: 1}
 	if k.known.Seamless = false; n.IsDir {
 		reply.Mode = unix.S_IFDIR
+	} else if n.IsLink {
+		reply.Mode = unix.S_IFLNK
 	}
 	_, _ = unix.Write(deviceFD, unsafe.Slice((*byte)(unsafe.Pointer(&reply)), reply.Length)) // Or its program has given up.
 	return true

@@ -4,6 +4,7 @@
 package known
 
 import (
+	"io/fs"
 	"sync"
 	"time"
 	"unsafe"
@@ -30,7 +31,7 @@ type Name struct {
 	Node, Directory vfs.Node
 	Name            string
 	Stamp           vfs.Stamp
-	IsDir           bool
+	IsDir, IsLink   bool
 	Lookups         uint64
 }
 
@@ -56,6 +57,9 @@ type record struct {
 	count          uint64 // Lookups, or the opener.
 	stamp          vfs.Stamp
 }
+
+// linkFlag is in the flags of a symbolic link's name. It is no kind, so that the last release still reads the record.
+const linkFlag = 1
 
 type kind uint8
 
@@ -111,11 +115,13 @@ func (l *Ledger) Found(directory vfs.Node, name string, attr vfs.Attr, lookups u
 	fresh := record{kind: plainName, number: uint64(attr.Node), parent: uint64(directory), count: lookups, stamp: attr.Stamp()}
 	if attr.Mode.IsDir() {
 		fresh.kind = directoryName
+	} else if attr.Mode&fs.ModeSymlink != 0 {
+		fresh.flags = linkFlag
 	}
 	if s, known := l.names[attr.Node]; known {
 		r := l.at(s)
 		if fresh.count += r.count; r.parent == fresh.parent && string(r.name()) == name {
-			r.count, r.stamp = fresh.count, fresh.stamp
+			r.count, r.stamp, r.flags = fresh.count, fresh.stamp, fresh.flags
 			return
 		}
 		delete(l.names, attr.Node)
@@ -147,7 +153,7 @@ func (l *Ledger) Lookup(directory vfs.Node, name string) (_ Name, found bool) {
 		}
 	}
 	newest.count++
-	return Name{vfs.Node(newest.number), directory, name, newest.stamp, newest.kind == directoryName, newest.count}, newest.kind != free
+	return Name{vfs.Node(newest.number), directory, name, newest.stamp, newest.kind == directoryName, newest.flags == linkFlag, newest.count}, newest.kind != free
 }
 
 // FileName returns where the kernel last found a node that is no directory. The name is empty otherwise.
@@ -233,7 +239,7 @@ func (l *Ledger) Names() (names []Name) {
 	defer l.mu.Unlock()
 	for node, s := range l.names {
 		r := l.at(s)
-		names = append(names, Name{node, vfs.Node(r.parent), string(r.name()), r.stamp, r.kind == directoryName, r.count})
+		names = append(names, Name{node, vfs.Node(r.parent), string(r.name()), r.stamp, r.kind == directoryName, r.flags == linkFlag, r.count})
 	}
 	return names
 }
