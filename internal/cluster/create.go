@@ -9,6 +9,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"time"
 
@@ -34,7 +35,7 @@ type ServerPlan struct {
 	Name    string        `toml:"name"`
 	Role    identity.Role `toml:"role"`
 	Address string        `toml:"address"`        // What everyone else dials.
-	Zone    string        `toml:"zone"`           // Servers that fail together share one.
+	Zone    string        `toml:"zone"`           // Servers that fail together share one. By default, its host's.
 	Site    string        `toml:"site,omitempty"` // The office that a cache serves.
 	Listen  string        `toml:"listen"`         // By default, Address's port on every interface.
 	HTTP    string        `toml:"http"`           // By default, the next port on loopback.
@@ -70,6 +71,9 @@ func (p Plan) clusterMap() (*wire.ClusterMap, error) {
 	var servers []*wire.Server
 	for _, server := range p.Servers {
 		servers = append(servers, server.entry())
+	}
+	for _, server := range servers {
+		server.Zone = zoneAmong(servers, server)
 	}
 	return control.Found(servers, cmp.Or(p.Shards, control.DefaultShards))
 }
@@ -148,6 +152,19 @@ func checkVacant(dir string) error {
 
 func (s ServerPlan) entry() *wire.Server {
 	return &wire.Server{Name: s.Name, Role: string(s.Role), Address: s.Address, Zone: s.Zone, Site: s.Site}
+}
+
+// zoneAmong returns the zone that a server names, or else that of its host. A trial on one loopback address has none.
+func zoneAmong(all []*wire.Server, server *wire.Server) string {
+	if server.ZoneKey() != "" || wire.IsTrial(append(slices.Clip(all), server)) {
+		return server.Zone
+	}
+	for _, other := range all {
+		if other.Host() == server.Host() && other.ZoneKey() != "" {
+			return other.Zone
+		}
+	}
+	return server.Host()
 }
 
 func (s ServerPlan) settings(seeds []string) node.Settings {

@@ -33,7 +33,7 @@ func (a *Admin) AddServer(ctx context.Context, server ServerPlan, home string) e
 	}
 	return a.certify(ctx, home, server.Role, server.Name, func(subject *wire.Subject) error {
 		entry := server.entry()
-		entry.PublicKey = subject.PublicKey
+		entry.PublicKey, entry.Zone = subject.PublicKey, zoneAmong(m.Servers, entry)
 		if old := m.Server(server.Name); old != nil && !bytes.Equal(old.PublicKey, entry.PublicKey) {
 			return rpc.Errorf(rpc.Exists, "the cluster already has a server named %s", server.Name)
 		}

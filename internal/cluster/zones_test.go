@@ -2,12 +2,14 @@ package cluster
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"vouch/internal/blocks/placement"
+	"vouch/internal/health"
 	"vouch/internal/identity"
 	"vouch/internal/wire"
 )
@@ -69,4 +71,22 @@ func TestAZoneIsOneHoweverItIsTyped(t *testing.T) {
 		require.Contains(t, strings.Join(in("zZb", "abc").Warnings(), ""), `meta1, meta2 share zone "zürich"`)
 		require.Contains(t, strings.Join(in("abc", "zZb").Warnings(), ""), "zones that have block servers: 2.")
 	}
+}
+
+func TestAHostIsOneZoneUnlessThePlanSaysOtherwise(t *testing.T) {
+	p := planIn("---", "---r-")
+	for i, host := range []string{"a", "b", "c", "a", "A", "c", "c", "b"} {
+		name := map[bool]string{true: fmt.Sprint("meta", i+1), false: fmt.Sprint("block", i-2)}[i < 3]
+		p.Servers[slices.IndexFunc(p.Servers, func(s ServerPlan) bool { return s.Name == name })].Address = fmt.Sprintf("%s.invalid:%d", host, i+1)
+	}
+	m, err := p.clusterMap()
+	require.NoError(t, err)
+	for name, zone := range map[string]string{"meta1": "a.invalid", "block1": "a.invalid", "block2": "a.invalid", "block3": "r", "meta3": "r", "block5": "b.invalid"} {
+		require.Equal(t, zone, m.Server(name).Zone, name)
+	}
+	require.Empty(t, p.Warnings())
+	require.Equal(t, "r", zoneAmong(m.Servers, &wire.Server{Address: "c.invalid:99"}), "one that is added")
+
+	m.Server("block2").Zone = ""
+	require.Contains(t, strings.Join(health.ZoneWarnings(m), ""), "share the host a.invalid but no zone")
 }

@@ -23,7 +23,26 @@ func ZoneWarnings(m *wire.ClusterMap) []string {
 	if zones := layout.Zones(); !layout.Zoned() && placement.CountZones(layout.Servers) < len(layout.Servers) {
 		warnings = append(warnings, fmt.Sprintf("zones that have block servers: %d. With fewer than %d, every copy of a save can be in one", zones, placement.ZonesToOutlast))
 	}
-	return append(warnings, narrowRoles(m)...)
+	return slices.Concat(warnings, narrowRoles(m), sharedHosts(m))
+}
+
+// sharedHosts describes the servers that count as apart only because an earlier release gave them no zone.
+func sharedHosts(m *wire.ClusterMap) (warnings []string) {
+	type home struct{ role, host string }
+	names, isZoneless := map[home][]string{}, map[home]bool{}
+	for _, server := range m.GetServers() {
+		if h := (home{server.Role, server.Host()}); h.host != "" && (h.role == "block" || h.role == "meta") {
+			names[h], isZoneless[h] = append(names[h], server.Name), isZoneless[h] || server.ZoneKey() == ""
+		}
+	}
+	for h, sharers := range names {
+		if len(sharers) > 1 && isZoneless[h] && !wire.IsTrial(m.Servers) {
+			warnings = append(warnings, fmt.Sprintf("%s servers %s share the host %s but no zone, so it may have every copy of a save: add others there, and drain those that have no zone",
+				h.role, strings.Join(sharers, ", "), h.host))
+		}
+	}
+	slices.Sort(warnings)
+	return warnings
 }
 
 // narrowRoles describes the roles that the loss of one named zone would stop, though no group has two servers there.
@@ -73,6 +92,7 @@ func (r *Report) judgeZones(f Facts) {
 		return
 	}
 	r.Warnings = append(r.Warnings, narrowRoles(f.Map)...)
+	r.Warnings = append(r.Warnings, sharedHosts(f.Map)...)
 	groups, messages := huddledGroups(f.Map)
 	r.Counts[OneZoneGroups] = Exactly(groups)
 	for _, message := range messages {

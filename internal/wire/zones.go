@@ -1,6 +1,8 @@
 package wire
 
 import (
+	"net"
+	"slices"
 	"strings"
 	"unicode"
 
@@ -25,4 +27,17 @@ func SpellAZoneTwice(servers []*Server) bool {
 		spellings[server.GetZone()], zones[server.ZoneKey()] = true, true
 	}
 	return len(spellings) > len(zones)
+}
+
+// Host is the machine in a server's address.
+func (s *Server) Host() string {
+	host, _, _ := net.SplitHostPort(s.GetAddress())
+	return strings.TrimSuffix(strings.ToLower(host), ".")
+}
+
+// IsTrial reports servers that share one loopback address, and so only stand in for machines.
+func IsTrial(servers []*Server) bool {
+	return !slices.ContainsFunc(servers, func(s *Server) bool {
+		return s.Host() != servers[0].Host() || s.Host() != "localhost" && !net.ParseIP(s.Host()).IsLoopback()
+	})
 }

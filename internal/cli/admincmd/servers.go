@@ -51,7 +51,7 @@ func serverCommands() []*cobra.Command {
 	role := add.Flags().String("role", "", "meta, block, gateway or cache")
 	add.Flags().StringVar(&plan.Site, "site", "", "the site that a cache serves")
 	add.Flags().StringVar(&plan.Address, "address", "", "the `host:port` that others dial")
-	add.Flags().StringVar(&plan.Zone, "zone", "", "the failure zone")
+	add.Flags().StringVar(&plan.Zone, "zone", "", "the failure zone (default: that of the address's host)")
 	add.Flags().StringVar(&plan.Listen, "listen", "", "where to listen (default: the address's port on every interface)")
 	add.Flags().StringVar(&plan.HTTP, "http", "", "where to serve health and metrics (default: the next port on loopback)")
 	add.Flags().StringVar(&plan.Data, "data", "", "the data `directory` on that machine (default: data, beside the settings)")
