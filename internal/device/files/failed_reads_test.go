@@ -4,6 +4,7 @@ import (
 	"os"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -39,7 +40,7 @@ func TestAProgramThatCouldNotReadAFileDoesNotReplaceIt(t *testing.T) {
 	for play, want := range map[string][]string{
 		"w f":                {"step 0 of a", unread},
 		"w f;s;w f":          {"step 2 of a", unread},
-		"w f.tmp;mv f.tmp f": {"step 0 of a", unread},
+		"w f.tmp;mv f.tmp f": {unread}, // That is held, as any other new file of its would be.
 		"rm f;w f":           {"step 1 of a", unread},
 		"r f;w f":            {"step 1 of a"},
 	} {
@@ -61,5 +62,47 @@ func TestAProgramThatCouldNotReadAFileDoesNotReplaceIt(t *testing.T) {
 				require.ElementsMatch(t, want, contents(b.tree()), play)
 			})
 		}
+	}
+}
+
+func TestWhatAProgramSavesWithoutAFileThatItCouldNotReadIsHeld(t *testing.T) {
+	render := func(p *member) { p.open("frame", os.O_WRONLY|os.O_TRUNC).write("new").close() }
+	for name, c := range map[string]struct {
+		next   func(a, program *member)
+		isHeld bool
+	}{
+		"at once":            {func(_, p *member) { render(p) }, true},
+		"an hour later":      {func(_, p *member) { time.Sleep(time.Hour); render(p) }, true},
+		"after a restart":    {func(a, p *member) { a.kill(); a.start(); a.connect(); render(a.as(p.process)) }, true},
+		"having read it":     {func(_, p *member) { p.read("texture"); render(p) }, false},
+		"an edit":            {func(_, p *member) { p.read("frame"); render(p) }, false},
+		"with fsync":         {func(_, p *member) { p.open("frame", os.O_WRONLY|os.O_TRUNC).write("new").sync().close() }, false},
+		"by another program": {func(a, _ *member) { render(a) }, false},
+		"after an acceptance": {func(a, p *member) {
+			p.open("test", os.O_WRONLY|os.O_CREATE).write("a test").close()
+			time.Sleep(time.Minute)
+			require.NoError(a.t, a.Accept("shared/test"))
+			render(p)
+		}, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			inBubble(t, func(t *testing.T, s *servers) {
+				a, b := s.join("a"), s.join("b")
+				a.write("frame", "old")
+				b.write("texture", "grass")
+				settle(b, a)
+				_, err := a.Evict(a.full("texture"), nil)
+				require.NoError(t, err)
+				a.disconnect()
+				program := a.as(newEditor())
+				_, err = program.tryRead("texture")
+				require.ErrorIs(t, err, syscall.EIO)
+				a.connect()
+				c.next(a, program)
+				time.Sleep(time.Minute)
+				require.Equal(t, c.isHeld, a.state("frame") == "held")
+				require.Equal(t, c.isHeld, b.read("frame") == "old")
+			})
+		})
 	}
 }

@@ -2,6 +2,7 @@ package files_test
 
 import (
 	"math/rand/v2"
+	"os"
 	"testing"
 	"time"
 
@@ -125,4 +126,30 @@ func TestAnEditorFollowsItsOwnSaveThatAnOldDiskLacksWithNoMark(t *testing.T) {
 			require.Empty(t, doubt.Of(revision))
 		}
 	})
+}
+
+func TestAProgramsOwnAppendLeavesItCurrentOnAnOldDisk(t *testing.T) {
+	for _, isBefore := range []bool{true, false} {
+		inBubble(t, func(t *testing.T, s *servers) {
+			a, b, job := s.join("a"), s.join("b"), newEditor()
+			addRow := func(now bool) {
+				if now {
+					a.as(job).open("results", os.O_WRONLY|os.O_APPEND).write("row").sync().close()
+				}
+				time.Sleep(time.Minute)
+			}
+			a.as(job).write("results", "header")
+			addRow(isBefore)
+			backup := a.backUp()
+			a.write("unrelated", "text")
+			a.wait()
+			a.kill()
+			require.NoError(t, a.disk.Restore(backup))
+			a.start()
+			connectInTurn(a)
+			addRow(!isBefore)
+			a.as(job).write("results", "final")
+			require.Equal(t, tree{"results": "final", "unrelated": "text"}, requireSame(a, b))
+		})
+	}
 }

@@ -37,7 +37,7 @@ func TestAFileOpenedAheadOfItsDownloadIsReadThroughAShortOutage(t *testing.T) {
 	})
 }
 
-func TestOnlyAReadOnDemandThatIsUnderWayWaitsOutAnOutage(t *testing.T) {
+func TestAReadOnDemandWaitsOutAnOutage(t *testing.T) {
 	inBubble(t, func(t *testing.T, s *servers) {
 		a, film := s.join("a"), noise(1, 8*wire.BlockSize)
 		a.write("film", film)
@@ -45,19 +45,12 @@ func TestOnlyAReadOnDemandThatIsUnderWayWaitsOutAnOutage(t *testing.T) {
 		_, err := a.Evict(a.full("film"), nil)
 		require.NoError(t, err)
 		a.outage = make(chan struct{})
-		begun, other := a.open("film", os.O_RDONLY), a.open("film", os.O_RDONLY)
-		defer begun.close()
-		defer other.close()
-		_, err = a.Read(t.Context(), begun.handle, make([]byte, 1), 0)
-		require.NoError(t, err)
 		a.disconnect()
 		defer time.AfterFunc(10*time.Second, func() {
 			a.connect()
 			close(a.outage)
 		}).Stop()
-		_, err = a.Read(t.Context(), other.handle, make([]byte, 1), 7*wire.BlockSize)
-		require.ErrorIs(t, err, syscall.EIO)
-		text, err := begun.readAll()
+		text, err := a.tryRead("film")
 		require.NoError(t, err)
 		require.Equal(t, briefly(film), briefly(text))
 	})
@@ -67,7 +60,7 @@ func TestAFailedReadMakesNoConflictCopyOnceItsBytesAreRead(t *testing.T) {
 	const page = 4096
 	for name, c := range map[string]struct {
 		pagesReadAgain []int64
-		copies         int
+		held           int
 	}{
 		"all": {[]int64{1, 2, 3}, 0}, "out of order": {[]int64{2, 3, 1}, 0},
 		"none": {nil, 1}, "others": {[]int64{0}, 1}, "the start": {[]int64{1, 2}, 1}, "both ends": {[]int64{1, 3}, 1},
@@ -93,7 +86,8 @@ func TestAFailedReadMakesNoConflictCopyOnceItsBytesAreRead(t *testing.T) {
 				editor.replace("doc", "edited")
 				settle(a)
 				require.Contains(t, contents(a.tree()), "edited")
-				require.Len(t, a.Conflicts(), c.copies)
+				require.Empty(t, a.Conflicts())
+				require.Equal(t, c.held, a.Status().Held)
 			})
 		})
 	}

@@ -9,6 +9,7 @@ import (
 
 	"vouch/internal/device/rules/entry"
 	"vouch/internal/device/rules/finished"
+	"vouch/internal/device/rules/habits"
 	"vouch/internal/device/rules/held"
 	"vouch/internal/device/rules/seen"
 	"vouch/internal/device/rules/timings"
@@ -251,6 +252,19 @@ func (j *Judge) judgeSource(h *Handle) finished.Verdict {
 			return held.Derived
 		}
 		n.Draft().isUnheld = true
+	case j.lacksInput(h) && j.mayLeave(n):
+		return held.LacksInput
 	}
 	return finished.Verdict{}
+}
+
+// lacksInput reports a save that may be all that its program could make without a file. One that it has synced or
+// is editing is not, and neither is a copier's or version control's, whose files each have a source of their own.
+func (j *Judge) lacksInput(h *Handle) bool {
+	w, e := h.Inode.Draft(), j.entryOf(h.Inode)
+	program := cmp.Or(w.Author, h.Use.program)
+	if e.Entry == nil || !program.LacksInput() || w.isSynced() || program.Edits(j.TargetOf(e)) {
+		return false
+	}
+	return h.Use.FollowsItsInput(j.describeSave(h)) && !habits.BringsTrees.Of(string(w.Writer))
 }

@@ -97,6 +97,7 @@ type Draft struct {
 	Synced  bool
 	Ending  bool // It is being examined or sealed, with the core unlocked.
 
+	follows       seen.Sum // The content that it replaced, once it is a save.
 	writers       []Process
 	readers       []draftReader
 	lastWriter    Process

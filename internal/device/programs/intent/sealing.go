@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"vouch/internal/device/programs/aftermath"
+	"vouch/internal/device/rules/entry"
 	"vouch/internal/device/rules/finished"
 	"vouch/internal/device/rules/held"
 	"vouch/internal/device/rules/seen"
@@ -18,6 +19,7 @@ func (j *Judge) Examine(n Inode, accepted bool, isOver func() bool) {
 	w := n.Draft()
 	if isOver() && accepted {
 		j.clearTraces(n)
+		w.Author.ExcuseFailedReads()
 	} else if isOver() {
 		j.checkTraces(n)
 	}
@@ -69,6 +71,7 @@ func (j *Judge) noteHold(n Inode, writer *seen.Program) {
 func (j *Judge) Seal(n Inode, w *Draft, content *wire.Content) (bornNs int64) {
 	w.isUnheld = w.Held == "" && (w.isUnheld || !w.Truncated && j.savedOf(n).GetMadeFromHeld())
 	j.noteBackup(w.Author, n, content)
+	w.follows = entry.VersionOf(j.savedOf(n)).Content
 	born, _ := j.births.Peek(n.Number())
 	return born.tick
 }
@@ -80,7 +83,9 @@ func (j *Judge) MarkSave(n Inode, w *Draft) {
 		return
 	}
 	for _, e := range entries {
-		j.creditReaders(w, e)
+		if j.creditReaders(w, e); w.Author == nil && w.LastUse != nil {
+			w.LastUse.program.Append(w.follows, j.TargetOf(e))
+		}
 	}
 	j.noteSources(n, w)
 	j.ledger.NoteSave(n.Number(), entries[0].ID)

@@ -27,8 +27,8 @@ type Patience int
 const (
 	// Impatient fetches fail once the device counts as offline.
 	Impatient Patience = iota
-	// UnderWay is that of a file on demand, of which its program has read a part while connected.
-	UnderWay
+	// OnDemand is that of a file which is kept so. Many programs go on without a file that they cannot read.
+	OnDemand
 	// Arriving is that of a file that was opened ahead of its download. Its program has no other revision to go back to.
 	Arriving
 )

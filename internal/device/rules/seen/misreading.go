@@ -1,5 +1,7 @@
 package seen
 
+import "math"
+
 // Misreading is what one open file has failed to read of a content. The kernel repeats a
 // read ahead that fails, and a program may try again too, so a failure stands only until those bytes are read.
 type Misreading struct {
@@ -42,4 +44,44 @@ func (m *Misreading) Mend(content Sum, from, to int64) bool {
 		}
 	}
 	return !m.Stands()
+}
+
+// unreadable stands in Record.RevisionOf for a file that its program has failed to read. Reading or saving that replaces the record.
+const unreadable = math.MaxUint64
+
+func (p *Program) noteIfUnreadable(d *dated) {
+	if d.RevisionOf == unreadable {
+		if p.unread == nil {
+			p.unread = map[*dated]bool{}
+		}
+		p.unread[d] = true
+	}
+}
+
+// LacksInput reports whether p has failed to read some file, and has not read that since. A shell keeps no document.
+func (p *Program) LacksInput() bool {
+	if p == nil {
+		return false
+	}
+	for d := range p.unread {
+		if p.byFile[d.File] == d && d.RevisionOf == unreadable {
+			return !p.isShell()
+		}
+		delete(p.unread, d)
+	}
+	return false
+}
+
+// ExcuseFailedReads runs once a person has vouched for what p made without those files. It stays stale on them.
+func (p *Program) ExcuseFailedReads() {
+	if p == nil {
+		return
+	}
+	for d := range p.unread {
+		if p.byFile[d.File] == d {
+			d.RevisionOf = 0
+			p.table.log(p.recordEntry(d))
+		}
+	}
+	p.unread = nil
 }

@@ -36,6 +36,7 @@ type Program struct {
 
 	counts   counts
 	openings map[Opening]bool
+	unread   map[*dated]bool // See Program.LacksInput.
 
 	gaps   Gaps
 	byPath map[uint64]*dated
@@ -155,7 +156,7 @@ func (p *Program) CorrectReading(noted, shown Target) {
 
 // FailToRead takes back a Read, also from those that take in p's output. They may still patch the target.
 func (p *Program) FailToRead(t Target) {
-	p.put(t, Record{Glanced: t.Theirs, Source: ByReading})
+	p.put(t, Record{Glanced: t.Theirs, Source: ByReading, RevisionOf: unreadable})
 	for _, l := range p.listeners() {
 		if old, knows := l.own(t); knows && old.Content == t.Content && (l.substitutes || old.Source == ByChild) {
 			l.put(t, Record{Glanced: t.Theirs, Source: old.Source})

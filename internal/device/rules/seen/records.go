@@ -67,6 +67,7 @@ func (p *Program) list(d *dated) {
 	if d.File != 0 {
 		p.byFile[d.File] = d
 	}
+	p.noteIfUnreadable(d)
 	if len(p.byFile) > len(p.byPath)+MaxRecords {
 		for _, oldest := range p.pathless()[:MaxRecords/2] {
 			delete(p.byFile, oldest.File)

@@ -15,3 +15,11 @@ func (p *Program) KnowsAnotherState(t Target) bool {
 	isLater := func(d *dated) bool { return d != nil && d.since > p.table.wentBack }
 	return informant != nil && r.Content != t.Content && !isLater(informant.byPath[t.Path]) && !isLater(informant.byFile[t.File]) && !p.Stale(t, Replace)
 }
+
+// Append records that p has added to a content. Whoever it works for, if that knew the content, knows the result.
+func (p *Program) Append(to Sum, saved Target) {
+	if informant, r := p.informant(saved); informant != nil && to != 0 && r.Content == to {
+		r.Version, r.Revision, r.RevisionOf = saved.Version, saved.Revision, saved.File
+		informant.put(saved, r)
+	}
+}
