@@ -71,7 +71,24 @@ func (j *Judge) checkEnd(n Inode) {
 				w.Ended = w.Ended.Worse(held.Endless)
 			}
 		}
+		if shape.HoldsSecret && j.wouldTell(n) {
+			w.Ended = w.Ended.Worse(held.Secret)
+		}
 	})
+}
+
+// wouldTell reports whether a save with a secret could leave, where none has been accepted before. It may unlock the core.
+func (j *Judge) wouldTell(n Inode) bool {
+	for known := (shapes{}); ; {
+		e := j.entryOf(n)
+		if e.Entry == nil || !j.mayLeave(n) || tree.Parent(j.core, e).Ignored {
+			return false
+		} else if !j.hasSharedSave(e) {
+			return true
+		} else if old, isKnown := j.shapeOf(e, known); isKnown {
+			return !old.HoldsSecret
+		}
+	}
 }
 
 // Replacement is a file that is about to get a place.

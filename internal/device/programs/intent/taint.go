@@ -45,7 +45,7 @@ func (j *Judge) noteHeldInputs(h *Handle) {
 		j.noteOtherRead(h)
 	}
 	// Having read a file that lacks only its end counts for nothing against one who mends it, since the result is checked.
-	if in := j.ledger.Intake(opener); in != nil && in.Only == h.Inode.Number() && w != nil && w.LacksItsEnd() && h.Use != nil && h.Flags&os.O_TRUNC == 0 {
+	if in := j.ledger.Intake(opener); in != nil && in.Only == h.Inode.Number() && w != nil && w.IsForItsBytes() && h.Use != nil && h.Flags&os.O_TRUNC == 0 {
 		j.ledger.EndIntake(opener)
 	}
 	j.passOnIntake(h.Opener, h)

@@ -76,7 +76,7 @@ func (j *Judge) takeBytes(n Inode) {
 		t.Writing = j.writingOf(n)
 	}
 	t.Print, t.IsSucceeded = held.PrintOf(source, size), !w.mayShorten(size, t.SizeBefore)
-	if t.IsHarmless = w.Recovery != entry.Recovery_UNRECOVERABLE || w.LacksItsEnd() || n.Orphan() == nil && !j.mayLeave(n); !t.IsHarmless {
+	if t.IsHarmless = w.Recovery != entry.Recovery_UNRECOVERABLE || w.IsForItsBytes() || n.Orphan() == nil && !j.mayLeave(n); !t.IsHarmless {
 		t.Text = held.LikenessOf(source, size)
 	}
 	if last.Ended, last.Readers = j.tick(), nil; last.Text.MayComeOf(t.Text) {
@@ -92,7 +92,7 @@ func (j *Judge) takeBytes(n Inode) {
 
 // mayShorten reports whether a held draft may be why its file's next save is shorter.
 func (w *Draft) mayShorten(size, sizeBefore int64) bool {
-	return (w.Truncated || w.InPlace || size < sizeBefore) && w.Held != "" && !w.LacksItsEnd() && w.Held != held.ForJournal
+	return (w.Truncated || w.InPlace || size < sizeBefore) && w.Held != "" && !w.IsForItsBytes() && w.Held != held.ForJournal
 }
 
 // reviewBytes reads all of them in the background. If they equal the last save, they can do no harm.

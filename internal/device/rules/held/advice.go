@@ -16,7 +16,9 @@ func (r *Record) Advice(journal database.Journal) string {
 	switch {
 	case r.RefusesEdits():
 		return because + "Saves made on it since have used up their room in quarantine, so programs cannot open it to edit. " + acceptOrDiscard
-	case r.LacksItsEnd():
+	case r.Held == Secret.Reason:
+		return because + "Move it out of the folder, or take that out of it. " + acceptOrDiscard
+	case r.IsForItsBytes():
 		return because + "It syncs by itself once it is whole. " + acceptOrDiscard
 	case r.Recovery == entry.Recovery_UNRECOVERABLE:
 		return because + acceptOrDiscard

@@ -72,7 +72,7 @@ func (r *Record) MayBeJournaled() bool {
 // NoteEdit reports whether the index must learn of the edit.
 func (r *Record) NoteEdit(e Edit) bool {
 	recovery, builtOn, appended := r.Recovery, r.BuiltOn, r.Appended
-	reopens := r.LacksItsEnd()
+	reopens := r.IsForItsBytes()
 	if reopens {
 		r.Held = ""
 	}
@@ -161,8 +161,8 @@ func (r *Record) NoteInterrupted(journal database.Journal, synced bool) {
 // Hold runs when a draft's writers have gone and left it unfinished.
 func (r *Record) Hold(reason string) { r.Held, r.resumed, r.Unmarked = reason, false, true }
 
-// LacksItsEnd reports a draft that is held for that alone.
-func (r *Record) LacksItsEnd() bool { return r.Held == Endless.Reason }
+// IsForItsBytes reports a draft that is held only for what it has just now, and not for how it was written.
+func (r *Record) IsForItsBytes() bool { return r.Held == Endless.Reason || r.Held == Secret.Reason }
 
 // StaysHeld reports whether the draft was held, and nothing since has made it whole.
 func (r *Record) StaysHeld() bool {

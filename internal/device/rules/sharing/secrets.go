@@ -9,7 +9,7 @@ import (
 
 var (
 	secretDirectories = []string{".ssh", ".aws", ".gnupg"}
-	secretName        = regexp.MustCompile(`(?i)^([.]env\d*([.][\w.-]+)?|id_(rsa|dsa|ecdsa|ed25519)\d*([_-][\w-]+)?([.](pem|key|ppk))?|[.](netrc|pgpass|pypirc|git-credentials))$`)
+	secretName        = regexp.MustCompile(`(?i)^([.]env\d*([.][\w.-]+)?|id_(rsa|dsa|ecdsa|ed25519)\d*([_-][\w-]+)?([.](pem|key|ppk))?|[.](netrc|pgpass|pypirc|git-credentials)|console-(viewer-)?password)$`)
 	// What file managers, browsers and Vouch itself add to a copy's name.
 	copyMark = regexp.MustCompile(`(?i) ((- )?copy|\d+|\([^)]*\))|\(\d+\)|([.]\d+|[_-]copy)$`)
 	dated    = regexp.MustCompile(`[._-]?\d[\d._-]*$`)
@@ -20,7 +20,7 @@ var (
 // LooksSecret reports whether a path within a folder is a likely secret, which stays on its device until it is accepted.
 // The list is narrow, since each wrong guess holds up ordinary work.
 func LooksSecret(path string, isDir bool) bool {
-	if !strings.HasPrefix(path, ".") && !strings.Contains(path, "/.") && !strings.Contains(strings.ToLower(path), "id_") {
+	if !strings.HasPrefix(path, ".") && !strings.Contains(path, "/.") && !strings.Contains(strings.ToLower(path), "id_") && !strings.Contains(path, "console-") {
 		return false
 	}
 	names := strings.Split(path, "/")
