@@ -40,7 +40,7 @@ func TestAProgramThatCouldNotReadAFileDoesNotReplaceIt(t *testing.T) {
 	for play, want := range map[string][]string{
 		"w f":                {"step 0 of a", unread},
 		"w f;s;w f":          {"step 2 of a", unread},
-		"w f.tmp;mv f.tmp f": {unread}, // That is held, as any other new file of its would be.
+		"w f.tmp;mv f.tmp f": {"step 0 of a", unread},
 		"rm f;w f":           {"step 1 of a", unread},
 		"r f;w f":            {"step 1 of a"},
 	} {
@@ -65,25 +65,38 @@ func TestAProgramThatCouldNotReadAFileDoesNotReplaceIt(t *testing.T) {
 	}
 }
 
-func TestWhatAProgramSavesWithoutAFileThatItCouldNotReadIsHeld(t *testing.T) {
+func TestWhatAProgramSavesWithoutAFileThatItCouldNotReadIsDoubted(t *testing.T) {
 	render := func(p *member) { p.open("frame", os.O_WRONLY|os.O_TRUNC).write("new").close() }
+	byRename := func(p *member) {
+		p.open("frame.tmp", os.O_WRONLY|os.O_CREATE).write("new").close()
+		p.rename("frame.tmp", "frame")
+	}
 	for name, c := range map[string]struct {
-		next   func(a, program *member)
-		isHeld bool
+		next func(a, program *member)
+		want string
 	}{
-		"at once":            {func(_, p *member) { render(p) }, true},
-		"an hour later":      {func(_, p *member) { time.Sleep(time.Hour); render(p) }, true},
-		"after a restart":    {func(a, p *member) { a.kill(); a.start(); a.connect(); render(a.as(p.process)) }, true},
-		"having read it":     {func(_, p *member) { p.read("texture"); render(p) }, false},
-		"an edit":            {func(_, p *member) { p.read("frame"); render(p) }, false},
-		"with fsync":         {func(_, p *member) { p.open("frame", os.O_WRONLY|os.O_TRUNC).write("new").sync().close() }, false},
-		"by another program": {func(a, _ *member) { render(a) }, false},
+		"at once":         {func(_, p *member) { render(p) }, "held"},
+		"an hour later":   {func(_, p *member) { time.Sleep(time.Hour); render(p) }, "held"},
+		"after a restart": {func(a, p *member) { a.kill(); a.start(); a.connect(); render(a.as(p.process)) }, "held"},
+		"as a new file": {func(a, p *member) {
+			a.remove("frame")
+			a.wait()
+			p.open("frame", os.O_WRONLY|os.O_CREATE).write("new").close()
+		}, "doubted"},
+		"by rename":          {func(_, p *member) { byRename(p) }, "doubted"},
+		"an edit by rename":  {func(_, p *member) { p.read("frame"); byRename(p) }, "synced"},
+		"an append":          {func(_, p *member) { p.open("frame", os.O_WRONLY|os.O_APPEND).write("new").close() }, "synced"},
+		"having read it":     {func(_, p *member) { p.read("texture"); render(p) }, "synced"},
+		"an edit":            {func(_, p *member) { p.read("frame"); render(p) }, "synced"},
+		"with fsync":         {func(_, p *member) { p.open("frame", os.O_WRONLY|os.O_TRUNC).write("new").sync().close() }, "synced"},
+		"by another program": {func(a, _ *member) { render(a) }, "synced"},
 		"after an acceptance": {func(a, p *member) {
-			p.open("test", os.O_WRONLY|os.O_CREATE).write("a test").close()
+			a.write("test", "old")
+			p.open("test", os.O_WRONLY|os.O_TRUNC).write("a test").close()
 			time.Sleep(time.Minute)
 			require.NoError(a.t, a.Accept("shared/test"))
 			render(p)
-		}, false},
+		}, "synced"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			inBubble(t, func(t *testing.T, s *servers) {
@@ -100,8 +113,8 @@ func TestWhatAProgramSavesWithoutAFileThatItCouldNotReadIsHeld(t *testing.T) {
 				a.connect()
 				c.next(a, program)
 				time.Sleep(time.Minute)
-				require.Equal(t, c.isHeld, a.state("frame") == "held")
-				require.Equal(t, c.isHeld, b.read("frame") == "old")
+				require.Equal(t, c.want, a.state("frame"))
+				require.Equal(t, c.want == "held", b.read("frame") == "old")
 			})
 		})
 	}

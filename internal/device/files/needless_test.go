@@ -27,7 +27,7 @@ func TestAFailedReadMakesNoConflictCopyIfAnotherProgramFillsTheCache(t *testing.
 		require.NoError(t, err)
 		other.close()
 		f.close()
-		editor.write("doc", "edited")
+		editor.replace("doc", "edited")
 		settle(a)
 		require.Contains(t, contents(a.tree()), "edited")
 		return len(a.Conflicts()) > 0

@@ -60,7 +60,7 @@ func TestAFailedReadMakesNoConflictCopyOnceItsBytesAreRead(t *testing.T) {
 	const page = 4096
 	for name, c := range map[string]struct {
 		pagesReadAgain []int64
-		held           int
+		copies         int
 	}{
 		"all": {[]int64{1, 2, 3}, 0}, "out of order": {[]int64{2, 3, 1}, 0},
 		"none": {nil, 1}, "others": {[]int64{0}, 1}, "the start": {[]int64{1, 2}, 1}, "both ends": {[]int64{1, 3}, 1},
@@ -86,8 +86,7 @@ func TestAFailedReadMakesNoConflictCopyOnceItsBytesAreRead(t *testing.T) {
 				editor.replace("doc", "edited")
 				settle(a)
 				require.Contains(t, contents(a.tree()), "edited")
-				require.Empty(t, a.Conflicts())
-				require.Equal(t, c.held, a.Status().Held)
+				require.Len(t, a.Conflicts(), c.copies)
 			})
 		})
 	}

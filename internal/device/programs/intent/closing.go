@@ -206,7 +206,12 @@ func (j *Judge) describeSave(h *Handle) finished.Save {
 }
 
 // Misgiving is the reason to mark what a handle has written, if its programs give one.
-func (j *Judge) Misgiving(h *Handle) string { return h.Use.Misgiving(j.describeSave(h)) }
+func (j *Judge) Misgiving(h *Handle) string {
+	if j.lacksInput(h) {
+		return finished.LacksInput
+	}
+	return h.Use.Misgiving(j.describeSave(h))
+}
 
 // IfCutOff is the reason to mark it if the client stops between Mark and End, if there is one.
 func (j *Judge) IfCutOff(h *Handle) string { return h.Use.IfCutOff(j.describeSave(h)) }
@@ -215,7 +220,9 @@ func (j *Judge) IfCutOff(h *Handle) string { return h.Use.IfCutOff(j.describeSav
 func (j *Judge) End(h *Handle, verdict finished.Verdict) {
 	if verdict.Outcome == finished.Finished && h.isJudged() {
 		marks, save := &h.Inode.Draft().Marks, j.describeSave(h)
-		marks.Add(h.Use.Misgiving(save))
+		if marks.Add(h.Use.Misgiving(save)); j.lacksInput(h) {
+			marks.Add(finished.LacksInput)
+		}
 		j.cfg.Aftermath.Follow(h.Use.Use, save, marks.Add)
 	}
 	if h.Use != nil {
@@ -252,18 +259,19 @@ func (j *Judge) judgeSource(h *Handle) finished.Verdict {
 			return held.Derived
 		}
 		n.Draft().isUnheld = true
-	case j.lacksInput(h) && j.mayLeave(n):
-		return held.LacksInput
+	case j.lacksInput(h) && h.harm == seen.Replace && j.savedSize(n) > 0 && j.isShared(n): // Any other is marked: a batch skips what it cannot read.
+		return finished.Verdict{Outcome: finished.Doubtful, Reason: finished.LacksInput}
 	}
 	return finished.Verdict{}
 }
 
-// lacksInput reports a save that may be all that its program could make without a file. One that it has synced or
-// is editing is not, and neither is a copier's or version control's, whose files each have a source of their own.
+// lacksInput reports a save that may be all that its program could make without a file. One that it has synced, is editing
+// or only adds to is not, and neither is a copier's or version control's, whose files each have a source of their own.
 func (j *Judge) lacksInput(h *Handle) bool {
 	w, e := h.Inode.Draft(), j.entryOf(h.Inode)
 	program := cmp.Or(w.Author, h.Use.program)
-	if e.Entry == nil || !program.LacksInput() || w.isSynced() || program.Edits(j.TargetOf(e)) {
+	isAppend := w.Author == nil && j.savedSize(h.Inode) > 0
+	if e.Entry == nil || !program.LacksInput() || w.isSynced() || isAppend || program.Edits(j.TargetOf(e)) {
 		return false
 	}
 	return h.Use.FollowsItsInput(j.describeSave(h)) && !habits.BringsTrees.Of(string(w.Writer))

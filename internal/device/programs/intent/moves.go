@@ -5,10 +5,12 @@ import (
 	"math"
 
 	"vouch/internal/device/rules/entry"
+	"vouch/internal/device/rules/finished"
 	"vouch/internal/device/rules/seen"
 	"vouch/internal/device/rules/settle"
 	"vouch/internal/device/rules/sharing"
 	"vouch/internal/device/tree"
+	"vouch/internal/doubt"
 	"vouch/internal/wire"
 )
 
@@ -60,6 +62,9 @@ func (m *Move) EndsSave(e tree.File) bool {
 func (m *Move) Place(e, heir tree.File) Placing {
 	j := m.j
 	m.judged = j.judgePlacing(m.process, e, heir, m.to)
+	if p := m.judged.Program; p.LacksInput() && e.GetSaved().GetDoubt() != nil && heir.Entry != nil && p.Edits(j.TargetOf(heir)) {
+		j.core.Annotate(e.Key, func(saved *entry.Stored) { saved.Doubt = doubt.Without(saved.Doubt, finished.LacksInput) })
+	}
 	if m.wasStale = m.Mover.Stale(m.from, seen.Replace); heir.Entry != nil {
 		j.births.Remove(e.Ino())
 	} else if j.noteMoved(e); m.born.unique {

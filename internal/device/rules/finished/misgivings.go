@@ -15,6 +15,9 @@ const (
 	loopUnseen     = "a shell wrote it in a loop at a prompt, and Vouch could not learn whether that was interrupted"
 )
 
+// LacksInput is the reason to doubt what a program saves after this device has failed one of its reads.
+const LacksInput = "the program writing it could not read another file on its device, and may have gone on without that"
+
 // presumesStarved reports a failure that is unlikely to be an answer such as grep's, or an earlier command's.
 func (h *history) presumesStarved() bool {
 	s := h.presumed

@@ -12,9 +12,6 @@ var (
 	Derived = finished.Verdict{Outcome: finished.Doubtful, Reason: "it was made from a file that is held"}
 )
 
-// LacksInput is the verdict on what a program saves after this device has failed one of its reads.
-var LacksInput = finished.Verdict{Outcome: finished.Doubtful, Reason: "the program writing it could not read another file here, and may have gone on without it"}
-
 // ByIgnoredName is the verdict on a save that was meant for an ignored file, and changed a synced one too.
 var ByIgnoredName = finished.Verdict{Outcome: finished.Doubtful, Reason: "it was written through a hard link that is ignored"}
 
