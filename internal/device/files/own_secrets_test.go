@@ -36,12 +36,13 @@ func ownSecrets(t *testing.T) (token, key, authority string) {
 
 func TestVouchsOwnKeysAndTokensStayOnTheirDevice(t *testing.T) {
 	token, key, authority := ownSecrets(t)
+	_, certificates := pem.Decode([]byte(key))
 	other, err := x509.MarshalPKCS8PrivateKey(identity.NewKey())
 	require.NoError(t, err)
 	for text, stays := range map[string]bool{
 		token: true, key: true, authority: true, "boss " + token + "\n": true, "vouch-scim-" + strings.Repeat("A", 26): true,
-		"vouch enrol vouch1-MIIC...":                                              false,
-		key[strings.Index(key, "-----BEGIN CERTIFICATE"):]:                        false,
+		"vouch enrol vouch1-MIIC...": false,
+		string(certificates):         false,
 		string(pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: other})): false,
 	} {
 		inBubble(t, func(t *testing.T, s *servers) {
