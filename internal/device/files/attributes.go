@@ -132,8 +132,8 @@ func (c *Core) xattrs(number Node) ([]*wire.Xattr, error) {
 	return c.attributesOf(n).GetXattrs(), nil
 }
 
-// Space returns the room on the device's disk.
+// Space returns the room that the device has for saves.
 func (c *Core) Space() (disk.Space, error) {
-	space, err := c.cfg.Disk.Space()
+	space, err := c.space.Space()
 	return space, content.AsErrno(err)
 }

@@ -39,5 +39,8 @@ func (c *Core) onDemand(e *file) bool {
 
 // admitTransfer runs with the core unlocked.
 func (c *Core) admitTransfer(t *transfer) error {
+	if t.shown != nil && t.IsLarge() { // Supply knows how much of it is here.
+		return nil
+	}
 	return c.space.Admit(c.ctx, space.Transfer{Name: t.name, Want: t.Want, Have: t.Have, Base: t.Base, InPlace: t.shown == nil, IsInline: t.Inline != nil, Fetched: &t.Fetched})
 }

@@ -33,7 +33,7 @@ func TestPrefetchedBlocksShowOnlyAsTheRevisionSays(t *testing.T) {
 	}{
 		"the same":        {a + b + tail, a + b + tail, 0},
 		"longer":          {a + b, a + b + tail, len(tail)},
-		"cut short":       {a + b + c + tail, a + b + tail, len(tail)},
+		"cut short":       {a + b + c + tail, a + b + tail, 0},
 		"rewritten":       {a + b + tail, c + b + tail, len(c)},
 		"grown":           {a + b + tail, a + b + c, len(c)},
 		"punched":         {a + b + c, a + hole + c, 0},

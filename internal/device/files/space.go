@@ -14,7 +14,7 @@ type forSpace struct{ view }
 
 func (c *Core) newSpace() *space.Keeper {
 	return space.New(space.Config{
-		Core: forSpace{view{c}}, Disk: c.cfg.Disk, Index: c.index, Store: c.store, Clock: c.cfg.Clock, Budget: c.cfg.Budget, Downloads: c.cfg.Downloads,
+		Core: forSpace{view{c}}, Disk: c.cfg.Disk, Index: c.index, Store: c.store, Clock: c.cfg.Clock, Budget: c.cfg.Budget, Downloads: c.cfg.Downloads, DropPartway: c.supply.DropPartway,
 		Tables: space.Tables{Stored: tree.Table(storedTable), Cached: tree.Table(cachedTable), Starved: tree.Table(starvedTable), Evicted: tree.Table(evictedTable)},
 	})
 }

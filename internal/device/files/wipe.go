@@ -53,7 +53,7 @@ func (v forWipe) ListAnew(f *tree.Folder) {
 func (v view) HasChanged(k tree.Key) bool { return v.c.workOn(v.file(k).key).Seq != 0 }
 
 func (v forWipe) Leftovers() (bytes int64, _ error) {
-	v.c.supply.AbandonPrefetches()
+	v.c.supply.Abandon()
 	stored, err := v.c.store.All()
 	var unused []uint64
 	v.c.bodies.Search(stored, func(leftovers map[uint64]struct{}) {

@@ -31,6 +31,8 @@ type servers struct {
 	order *seriestest.Gateway // Of the sick device's commits.
 	// alterNext, if set, is done to the next commit before it is looked at.
 	alterNext atomic.Pointer[func(*wire.CommitRequest)]
+	// lastFetches, if set, counts down to one with each fetch. Then no more are answered.
+	lastFetches atomic.Int32
 
 	mu      sync.Mutex
 	random  *rand.Rand
@@ -89,6 +91,16 @@ func (s *servers) get(hash wire.Hash) ([]byte, error) {
 	}
 	s.fetched[hash] = true
 	return slices.Clone(s.blocks[hash]), nil
+}
+
+func (s *servers) answersFetch() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	left := s.lastFetches.Load()
+	if left > 1 {
+		s.lastFetches.Add(-1)
+	}
+	return left != 1
 }
 
 // takeFetched counts the distinct blocks fetched since the last call.

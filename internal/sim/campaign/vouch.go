@@ -69,7 +69,7 @@ func (*vouchClient) Watch(files.Process) files.Watch { return files.Unwatched }
 func (c *vouchClient) reachable() bool { return c.online.Load() && c.powered() }
 
 func (c *vouchClient) Block(_ context.Context, request *wire.GetBlockRequest) (*wire.Block, error) {
-	if !c.reachable() {
+	if !c.reachable() || !c.servers.answersFetch() {
 		return nil, errOffline
 	}
 	data, err := c.servers.get(wire.Hash(request.Hash))

@@ -33,9 +33,15 @@ func Block(ctx context.Context, get Get, request *wire.GetBlockRequest, readBase
 func LikelyBase(have, want *wire.Content, hash wire.Hash) []byte {
 	i, blocks := entry.IndexOfBlock(want, hash), wire.BlockCount(want.GetSize())
 	if i < 0 || i >= wire.BlockCount(have.GetSize()) || want.BlockLength(i) <= wire.MaxSmallBytes ||
-		blocks > 1 && len(entry.ChangedBlocks(have, want)) == blocks {
+		blocks > 1 && len(entry.ChangedBlocks(have, want)) == blocks && !IsPaged(have, want) {
 		return nil
 	}
 	base := have.BlockHash(i)
 	return base[:]
+}
+
+// IsPaged reports sizes such as a database's or a disk image's, of which every block may change and few bytes.
+func IsPaged(have, want *wire.Content) bool {
+	const sector = 512
+	return have.GetSize()%sector == 0 && want.GetSize()%sector == 0
 }

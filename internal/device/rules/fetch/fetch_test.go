@@ -79,7 +79,10 @@ func blocks(letters string) *wire.Content {
 }
 
 func TestAPatchIsAskedForOnlyWhereAnEditIsLikely(t *testing.T) {
-	for _, c := range []struct{ have, want, base string }{{"a", "x", "a"}, {"ab", "ax", "b"}, {"ab", "yx", ""}, {"a", "ax", ""}, {"", "x", ""}} {
+	for _, c := range []struct{ have, want, base string }{{"a", "x", "a"}, {"ab", "ax", "b"}, {"ab", "yx", "b"}, {"a", "ax", ""}, {"", "x", ""}} {
 		require.Equal(t, blocks(c.base).Hashes, fetch.LikelyBase(blocks(c.have), blocks(c.want), wire.Sum([]byte("x"))), c)
 	}
+	rendered := blocks("yx")
+	rendered.Size -= 100
+	require.Nil(t, fetch.LikelyBase(blocks("ab"), rendered, wire.Sum([]byte("x"))), "every block is new, and it is not made of pages")
 }

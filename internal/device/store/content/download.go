@@ -33,35 +33,16 @@ func (s *Store) Download(ctx context.Context, name Name, want *wire.Content, bas
 	if want == nil {
 		want = &wire.Content{}
 	}
-	if base != nil && base.Unhashed() {
-		base = nil
-	}
-	dl := &download{name: name, want: want, inline: inline, base: base}
-	state := &record.Draft{Label: name.label(), Download: true}
-	var err error
-	if base != nil {
-		defer base.Retain().Close()
-		dl.local = make(map[wire.Hash]int, blockCount(base.content))
-		for block := range blockCount(base.content) {
-			dl.local[base.content.BlockHash(block)] = block
-		}
-	}
-	if base != nil && mostlyUnchanged(base.content, want) && !base.Manifest().Partial {
-		dl.Draft, err = s.beginOverlay(state, base)
-	} else {
-		dl.Draft, err = s.beginWhole(state)
-	}
+	st, err := s.StageFor(name, want, base, false)
 	if err != nil {
 		return nil, err
 	}
-	v, err := dl.run(ctx)
-	if err != nil {
-		dl.Discard()
-	}
-	return v, err
+	defer st.Discard()
+	return st.Finish(ctx, name, want, base, inline)
 }
 
-func mostlyUnchanged(old, want *wire.Content) bool {
+// MostlyUnchanged reports whether half of want's blocks are in their places already.
+func MostlyUnchanged(old, want *wire.Content) bool {
 	same := 0
 	for block := range blockCount(want) {
 		if hasBlock(old, block, want.BlockHash(block)) {
@@ -71,32 +52,14 @@ func mostlyUnchanged(old, want *wire.Content) bool {
 	return same > 0 && 2*same >= blockCount(want)
 }
 
-func (dl *download) run(ctx context.Context) (*Version, error) {
-	size := int64(dl.want.Size)
-	// Cutting at a page boundary spares reading a last page that is about to change.
-	if dl.inherited = dl.Size(); dl.inherited != size {
-		dl.inherited = pageFloor(min(dl.inherited, size))
-		if err := dl.Truncate(ctx, dl.inherited); err != nil {
-			return nil, err
-		}
-	}
-	if err := dl.eachBlock(ctx, dl.block); err != nil {
-		return nil, err
-	}
-	if err := dl.Truncate(ctx, size); err != nil {
-		return nil, err
-	}
-	dl.v.mu.Lock()
-	defer dl.v.mu.Unlock()
-	return dl.sealAs(dl.want), nil
+// isInherited reports a block that an overlay has without writing it.
+func (dl *download) isInherited(block int) bool {
+	return blockStart(block) < dl.inherited && hasBlock(dl.base.content, block, dl.want.BlockHash(block))
 }
 
 func (dl *download) block(ctx context.Context, block int) error {
-	start, hash := blockStart(block), dl.want.BlockHash(block)
-	switch {
-	case start < dl.inherited && hasBlock(dl.base.content, block, hash):
-		return nil
-	case IsHole(dl.want, block):
+	start := blockStart(block)
+	if IsHole(dl.want, block) {
 		return dl.PunchHole(ctx, start, blockSize)
 	}
 	var old []byte

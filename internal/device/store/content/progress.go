@@ -43,14 +43,9 @@ func (dl *download) eachBlock(ctx context.Context, get func(ctx context.Context,
 		fail(nil)
 		p.readers.Wait()
 	}()
-	here := &arrivals{draft: dl.Draft, folder: dl.name.Folder}
-	defer here.end()
 	return eachBlock(ctx, len(p.blocks), DownloadWorkers, func(_ context.Context, block int) error {
-		err := p.blocks[block]()
-		if err != nil {
+		if err := p.blocks[block](); err != nil {
 			fail(err)
-		} else if blockStart(block) >= dl.inherited {
-			here.add(block, dl.want.BlockHash(block), dl.want.BlockLength(block))
 		}
 		return context.Cause(ctx)
 	})

@@ -111,6 +111,9 @@ func (r *recovery) restore(replayed *record.Replayed) error {
 	for _, label := range state.Former {
 		found.Former = append(found.Former, nameOf(label))
 	}
+	if unwanted && state.Download && !state.Retired && r.cfg.Unfinished != nil {
+		r.cfg.Unfinished(v.name, v.sides[0].name)
+	}
 	switch {
 	case state.Retired || unwanted:
 		// A version that was retired may be linked, and its body is the caller's to remove.

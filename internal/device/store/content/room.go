@@ -70,7 +70,7 @@ func BytesOf(c *wire.Content) int64 { return int64(c.GetSize()) - HolesIn(c) }
 // NeedToDownload returns what Download and Apply take. have is the whole base, or nil.
 func NeedToDownload(have, want *wire.Content) Need {
 	need := Need{Peak: BytesOf(want), Growth: BytesOf(want) - BytesOf(have)}
-	if have == nil || !mostlyUnchanged(have, want) {
+	if have == nil || !MostlyUnchanged(have, want) {
 		return need
 	}
 	need.Peak = 0

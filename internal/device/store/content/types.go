@@ -56,6 +56,8 @@ type Config struct {
 	// Hashed, if set, hears of each full block of a draft that is still being
 	// written, so that it can be uploaded early.
 	Hashed func(draft *Draft, block int, hash wire.Hash)
+	// Unfinished, if set, hears from Open of a download that it is dropping, and may move its file away. Any block may be in its place there.
+	Unfinished func(name Name, file string)
 	// Untidy, if set, hears that Tidy could now free something that was in use before.
 	Untidy func()
 	// BodiesMissing has Open leave Redo to the caller, who may yet bring them back.

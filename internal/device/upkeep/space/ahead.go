@@ -19,15 +19,19 @@ func (s *Keeper) fetchAhead(e tree.File) {
 		saved := beside(name).GetSaved()
 		return saved != nil && 2*s.store.BytesOnDisk(saved.Body) >= int64(saved.Content.GetSize())
 	}
-	room := min(aheadBytes, s.DiskRoom()/2)
-	if s.budget > 0 {
-		room = min(room, s.budget/4)
-	}
+	room := s.roomAhead()
 	for _, name := range s.sequences.Opened(e.Folder.Key(e.Place.Directory), string(e.Place.Name), int(room/size), wasRead) {
 		if next := beside(name); next.Lacks() && !next.IsComing() && int64(next.Saved.Content.GetSize()) <= min(4*size, room) {
 			s.fetchParts(next)
 		}
 	}
+}
+
+func (s *Keeper) roomAhead() int64 {
+	if s.budget > 0 {
+		return min(aheadBytes, s.DiskRoom()/2, s.budget/4)
+	}
+	return min(aheadBytes, s.DiskRoom()/2)
 }
 
 // fetchParts leaves a file as reading it would.

@@ -65,7 +65,9 @@ func (s *Keeper) remeasure(k tree.Key) {
 
 // Opened hears that an application opened a file.
 func (s *Keeper) Opened(e tree.File) {
-	s.Stock.Opened(e)
+	if s.Stock.Opened(e); e.Saved.GetPartial() {
+		s.noteWalk(e)
+	}
 	if s.noteUse(e); e.Saved.GetPartial() {
 		s.fetchAhead(e)
 	}

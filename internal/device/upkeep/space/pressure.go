@@ -139,7 +139,10 @@ func (s *Keeper) Report(status *report.Status) {
 // meet evicts what reads have fetched, then the files that nobody has used here, then the others.
 func (s *Keeper) meet(d demand) {
 	defer close(d.done)
-	if !d.lacking(content.RoomOn(s.disk)).remains() || !s.core.Connected() { // Going offline takes nothing away.
+	if !d.lacking(content.RoomOn(s.disk)).remains() {
+		return
+	}
+	if s.dropPartway(); !s.core.Connected() { // Going offline takes no file away.
 		return
 	}
 	_ = s.core.Settle(true)        // It frees what was deleted, and a save cannot go before it. Status reports a failure.

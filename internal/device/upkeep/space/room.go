@@ -105,14 +105,15 @@ func (s *Keeper) Admit(ctx context.Context, t Transfer) error {
 		cached := s.store.BytesOnDisk(uint64(t.Base.Manifest().Body))
 		need = content.Need{Peak: need.Peak - cached, Growth: need.Growth - cached}
 	}
-	return s.admitLarge(ctx, t.Name, need, t.Fetched)
+	return s.AdmitNeed(ctx, t.Name, need, t.Fetched)
 }
 
-func (s *Keeper) admitLarge(ctx context.Context, name content.Name, need content.Need, fetched *atomic.Int64) (err error) {
+// AdmitNeed is Admit for a large download that knows what it still needs.
+func (s *Keeper) AdmitNeed(ctx context.Context, name content.Name, need content.Need, fetched *atomic.Int64) (err error) {
 	for mayFit := true; mayFit; mayFit = mayFit && s.makeRoom(ctx, s.shortOf(need)) {
 		s.core.Locked(func() {
 			if err = s.lessAdmitted(content.RoomOn(s.disk)).Admit(need); err == nil {
-				s.admitted[fetched] = need.Peak
+				s.admitted[fetched] = need.Peak + fetched.Load()
 			}
 			mayFit = err != nil && s.isPinned(name) && need.Peak <= s.DiskRoom()+s.StoredBytes()
 		})

@@ -88,6 +88,8 @@ type Config struct {
 	Budget int64 // As for SetBudget.
 
 	Downloads *fetchaudit.Log
+	// DropPartway frees what interrupted downloads have left.
+	DropPartway func()
 }
 
 // Keeper keeps the stored bytes within the budget and the disk.
@@ -95,7 +97,8 @@ type Keeper struct {
 	// Stock is the bytes that it keeps for a while, to spare a transfer.
 	Stock *reuse.Stock
 
-	downloads *fetchaudit.Log
+	downloads   *fetchaudit.Log
+	dropPartway func()
 
 	core   Core
 	disk   disk.FS
@@ -115,6 +118,8 @@ type Keeper struct {
 	admitted      map[*atomic.Int64]int64 // The most that each large one takes, by its count of bytes fetched.
 	lastUse       map[tree.Key]int64
 	waiting       map[*tree.Folder]*waiting
+	walkers       map[*tree.Folder]*walker
+	kept          count
 	starvations   uint64
 	rekeeps       uint64 // Moves that changed what is kept. A walk may miss those that come during it.
 	tooLittle     int64  // No file that is starved would fit in this much room.
@@ -125,9 +130,10 @@ type Keeper struct {
 func New(cfg Config) *Keeper {
 	stored := int64(tree.DecodeCount(cfg.Index.Get(cfg.Tables.Stored.Key())))
 	s := &Keeper{
-		core: cfg.Core, downloads: cfg.Downloads, disk: cfg.Disk, index: cfg.Index, store: cfg.Store, clock: cfg.Clock, tables: cfg.Tables,
+		core: cfg.Core, downloads: cfg.Downloads, dropPartway: cfg.DropPartway, disk: cfg.Disk, index: cfg.Index, store: cfg.Store, clock: cfg.Clock, tables: cfg.Tables,
 		budget: cfg.Budget, storedBytes: stored, recordedBytes: stored, tooLittle: math.MinInt64, rebalance: outbox.NewSignal(),
 		reserved: map[tree.Key]int64{}, admitted: map[*atomic.Int64]int64{}, lastUse: map[tree.Key]int64{}, waiting: map[*tree.Folder]*waiting{},
+		walkers:  map[*tree.Folder]*walker{},
 		evictor:  evictor{fetching: map[tree.Key]int{}, parts: map[tree.Key]int64{}, unmeasured: map[tree.Key]struct{}{}, gushing: outbox.NewSignal()},
 		pressure: pressure{demands: make(chan demand), stopped: make(chan struct{})},
 	}
@@ -158,6 +164,7 @@ func (s *Keeper) WantsEverything(f *tree.Folder) bool {
 func (s *Keeper) Changed(change tree.Change) {
 	e := change.After
 	s.storedBytes += entry.StoredBytes(e.Entry) - entry.StoredBytes(change.Before)
+	s.kept.isStale = true
 	s.Stock.Changed(change)
 	if s.reviewKeep(e, change.Before); e.Place != nil && (!e.Place.EqualVT(change.Before.Place) || e.Alive() && !change.Before.Alive()) {
 		s.notePlaced(e, change.Before.Place)

@@ -2,6 +2,7 @@ package supply
 
 import (
 	"context"
+	"slices"
 	"sync/atomic"
 
 	"vouch/internal/device/rules/entry"
@@ -25,7 +26,8 @@ type Sources struct {
 	Donors     []*content.Version // Other files here that hold some of its blocks.
 	Inline     []*wire.Block      // If these are set, no others are needed.
 
-	stage   *content.Stage // Blocks fetched ahead of the revision. May be nil.
+	large   *large           // Nil for a download of one block, or from an update.
+	stages  []*content.Stage // They have some of its blocks, but cannot become it.
 	shifted fetch.Shifted
 }
 
@@ -52,7 +54,7 @@ func (from *Sources) Close() {
 }
 
 // Fetch gets a block for the content store, with the core unlocked.
-func (s *Supply) Fetch(ctx context.Context, name content.Name, hash wire.Hash, size int) ([]byte, error) {
+func (s *Supply) Fetch(ctx context.Context, name content.Name, hash wire.Hash, size int) (data []byte, _ error) {
 	if s.isRebuilding(name.Folder) {
 		if data, err := s.fetchInRebuild(ctx, name, hash, size); data != nil || err != nil {
 			return data, err
@@ -61,13 +63,10 @@ func (s *Supply) Fetch(ctx context.Context, name content.Name, hash wire.Hash, s
 	request := &wire.GetBlockRequest{Folder: name.Folder, Hash: hash[:], Size: uint32(size)}
 	from, downloading := ctx.Value(sourcesKey{}).(*Sources)
 	if downloading {
-		if data, ok := from.stage.Block(hash, size); ok {
+		if err := from.large.mayGoOn(); err != nil {
+			return nil, err
+		} else if data := s.fromThisDisk(from, wire.BlockKey{Folder: name.Folder, Hash: hash}, size); data != nil {
 			return data, nil
-		}
-		for _, donor := range from.Donors {
-			if data, ok := s.readBlock(donor, hash); ok {
-				return data, nil
-			}
 		}
 	}
 	if !mayFetch(ctx) {
@@ -78,7 +77,7 @@ func (s *Supply) Fetch(ctx context.Context, name content.Name, hash wire.Hash, s
 		return data
 	}
 	if downloading {
-		defer from.Fetched.Add(int64(size))
+		defer func() { from.Fetched.Add(int64(len(data))) }()
 		if servers, givesParts := s.remote.(fetch.Parts); givesParts {
 			if data := from.shifted.Block(ctx, servers, name.Folder, from.Have, from.Want, hash, readBase); data != nil {
 				return data, nil
@@ -90,6 +89,25 @@ func (s *Supply) Fetch(ctx context.Context, name content.Name, hash wire.Hash, s
 		ctx = fetch.Awaited(ctx)
 	}
 	return fetch.Block(ctx, s.Search.Block, request, readBase)
+}
+
+func (s *Supply) fromThisDisk(from *Sources, key wire.BlockKey, size int) []byte {
+	for _, stage := range from.stages {
+		if data, ok := stage.Block(key.Hash, size); ok {
+			return data
+		}
+	}
+	if data := from.large.take(key.Hash); data != nil {
+		return data
+	} else if data, ok := s.Store.Arrived(key); ok {
+		return data
+	}
+	for _, donor := range slices.Concat(from.Donors, from.large.lent()) { // Last, since a download that ends lends before it stops having arrivals.
+		if data, ok := s.readBlock(donor, key.Hash); ok {
+			return data
+		}
+	}
+	return nil
 }
 
 // FetchPart is Fetch for a part of a block. It leaves a file that is being downloaded to that, and a rebuild to look on the disk first.

@@ -30,6 +30,7 @@ func (s *Supply) HasHolder(f *tree.Folder, hash wire.Hash) bool { return s.holde
 // Changed keeps track of that.
 func (s *Supply) Changed(change tree.Change) {
 	e := change.After
+	s.reviewLarge(e)
 	before, after := change.Before.LastWhole().GetContent(), e.LastWhole().GetContent()
 	if max(before.GetSize(), after.GetSize()) <= wire.MaxSmallBytes || entry.SameContent(before, after) {
 		return

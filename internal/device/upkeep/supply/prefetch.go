@@ -1,8 +1,6 @@
 package supply
 
 import (
-	"context"
-
 	"vouch/internal/device/rules/fetch"
 	"vouch/internal/device/store/content"
 	"vouch/internal/device/tree"
@@ -25,29 +23,13 @@ func (s *Supply) Prefetch(incoming *wire.Incoming) {
 	})
 }
 
-// AbandonPrefetches ends them all.
-func (s *Supply) AbandonPrefetches() { s.prefetches.Abandon() }
+// Abandon ends every prefetch, and drops what interrupted downloads have left.
+func (s *Supply) Abandon() {
+	s.prefetches.Abandon()
+	s.DropPartway()
+}
 
 func (s *Supply) discardStage(stage *content.Stage) {
 	stage.Discard()
 	s.core.WantRound()
-}
-
-// Download runs with the core unlocked, within its sources. It builds on a prefetch if that has most of the file.
-// Otherwise the base may be the better start, and the prefetch only lends its blocks.
-func (s *Supply) Download(ctx context.Context, name content.Name, from *Sources) (*content.Version, error) {
-	var matches int
-	if from.Inline == nil {
-		from.stage, matches = s.prefetches.Claim(name.Folder, from.Want)
-	}
-	if stage := from.stage; stage != nil {
-		defer s.discardStage(stage)
-		if 2*matches > wire.BlockCount(from.Want.Size) {
-			if from.stage = nil; from.Base != nil {
-				from.Donors, from.Base, from.Have = append(from.Donors, from.Base), nil, nil
-			}
-			return stage.Finish(ctx, name, from.Want, nil)
-		}
-	}
-	return s.Store.Download(ctx, name, from.Want, from.Base, from.Inline)
 }

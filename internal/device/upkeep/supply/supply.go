@@ -52,6 +52,7 @@ type Supply struct {
 	rebuilding sync.Map                        // By folder's id, for use without the core's lock.
 	replaced   []*content.Version              // Content that a download may still want.
 	lastLent   atomic.Pointer[quarantine.Item] // Its other blocks are probably wanted next.
+	downloads  downloads
 	prefetches fetch.Prefetcher[*content.Stage]
 }
 

@@ -1,0 +1,46 @@
+package campaign
+
+import (
+	"syscall"
+	"testing"
+	"time"
+
+	"vouch/internal/sim/faultdisk"
+	"vouch/internal/wire"
+)
+
+// halfDownloaded leaves a peer's save with one block here, and the device offline.
+func halfDownloaded(r *round) {
+	r.servers.lastFetches.Store(1 + 1)
+	r.peerSaves(r.anyFile(), false)
+	time.Sleep(time.Second / 2)
+	r.client.connect(false)
+	r.servers.lastFetches.Store(0)
+}
+
+func TestAFaultAfterEveryDiskOperationOfADownloadThatGoesOn(t *testing.T) {
+	t.Parallel()
+	const size = 2*wire.BlockSize + copiedSize
+	goOn := func(r *round) func() {
+		return func() {
+			r.client.connect(true)
+			r.settleDown()
+		}
+	}
+	atEveryCrashPoint(t, "power cut after an outage", size, losses[1:2], func(r *round, point int) (bool, error) {
+		halfDownloaded(r)
+		return r.cutDuring(point, goOn(r))
+	})
+	atEveryCrashPoint(t, "power cut after a kill", size, losses[1:2], func(r *round, point int) (bool, error) {
+		halfDownloaded(r)
+		r.killDuring(0, func() {})
+		return r.cutDuringRecovery(point)
+	})
+	atEveryCrashPoint(t, "failing disk after an outage", size, losses[1:2], func(r *round, point int) (bool, error) {
+		halfDownloaded(r)
+		before := r.medium.Injected()
+		defer r.fail(faultdisk.Failure{Calls: faultdisk.Changes, Err: syscall.EIO, Skip: point - 1})()
+		goOn(r)()
+		return r.medium.Injected() > before, nil
+	})
+}

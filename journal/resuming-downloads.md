@@ -1,0 +1,51 @@
+# Downloads that go on, and stop
+
+**Problem.** Any error discarded a download, and so did every start. 160 MiB took 365 across two outages, and a file that needs longer than its link stays up never came.
+A deleted file went on coming, eight equal files came three times, and an edit of 96 KiB in 24 blocks was refused for the room of a second copy.
+
+## Going on
+
+| Option | Verdict |
+|---|---|
+| Wait out the outage inside the download | Not built. `wait`, `status` and going back to the last whole revision all go by a download that ends |
+| Fill the shown body in place, as for a file on demand | Not built. Offline the file goes back to its last whole revision, and that body is dropped |
+| Record each finished block in the journal of drafts | Not built. It needs a format, and an fsync before a record may be believed |
+| Keep only a plain file, and hash it at each attempt | Right, but a link that drops every minute would spend its time rereading |
+| **Keep the draft while the client runs, and its plain file across a restart** | Chosen |
+
+The plain file needs no record, since a block is there if the bytes in its place have its hash. The next draft copies from it and punches each block as it passes, so it needs no second copy's room.
+What is kept goes when its file is whole, deleted, purged or put on demand, at a wipe, and before any file makes way for a save.
+
+| Change | Before | After |
+|---|---|---|
+| Going on after an outage, for 160 MiB | 365 MiB | 170. The rest is the blocks that were in flight |
+| One turn at a time for each block, then copying from whoever has it | 74 MiB for 24 | 25 |
+| Weighing one block from the middle before choosing between an overlay and a copy | Refused with 91 MiB free | Fits |
+| Asking for a patch when every block has changed, if both sizes are whole sectors | The whole database | Its pages. A render's size is such once in 512 times, which costs the servers a second read |
+
+A wrong guess: that downloads could find each other's blocks through the list kept for neighbours alone. The first to end takes its blocks off that list
+before the index knows its file, so it now lends its version to the others first.
+
+Stopping a download whose file was replaced could starve a file that is saved more often than it can be fetched. So that never happens twice in a row.
+
+## Walking a tree on demand
+
+`grep -r` waited a round trip for each file. `rules/walk` fetches ahead on credit, so that what is fetched in vain stays within a fifth of what was opened, and 768 KiB.
+Round trips for each file, in the worst of 30 random trees of 1,500 files:
+
+| The program takes files | |
+|---|---|
+| As listed | 0.015 |
+| By name, as `git` does. The order is guessed from its last eight | 0.047 |
+| A directory's files before its subdirectories. A quarter of the credit is kept for that | 0.029 |
+| Of one kind in three | 0.22 at first, since the skipped kinds used up the credit. 0.032 once unopened kinds got only a quarter of it |
+
+## Free room
+
+`statfs` adds what would make way. Pins are inherited, so no counter can follow them: a walk counts what would not, only when asked, after a change, and if the stored bytes are a sixteenth of the free.
+
+## Left
+
+- Blocks in flight are lost, up to eight. A link that never carries one whole still gets nothing.
+- Filling a pinned file in place does not stop when the file is deleted.
+- Equal files of up to 256 KiB each travel.
