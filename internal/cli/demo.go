@@ -100,7 +100,7 @@ Then damage dev2's disk, and watch it repair itself:
   vouch quarantine list --state dev2/state
 `)
 	}
-	fmt.Fprint(out, "  vouch admin cluster status --admin admin\n")
+	fmt.Fprint(out, "  vouch admin cluster status --admin admin\n  vouch admin vault status --admin admin\n")
 	if len(layout.Devices) > 0 && layout.Devices[0].Site != "" {
 		fmt.Fprint(out, `
 With several devices in a site, see a large file enter it once:

@@ -125,7 +125,7 @@ func (d *Demo) startAll(ctx context.Context) error {
 	if err := os.Remove(layoutPath(d.config.Dir)); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	for _, step := range []func(context.Context) error{d.create, d.startServers, d.enrolDevices, d.dealSites, d.startDevices, d.startConsole, d.startWeb} {
+	for _, step := range []func(context.Context) error{d.create, d.findVault, d.startServers, d.enrolDevices, d.startVault, d.dealSites, d.startDevices, d.startConsole, d.startWeb} {
 		if err := step(ctx); err != nil {
 			return err
 		}

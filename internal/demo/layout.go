@@ -10,11 +10,13 @@ import (
 
 // Layout tells scripts where everything in a running demo is. Paths are absolute.
 type Layout struct {
-	Admin   string   `json:"admin"`
-	Servers []Server `json:"servers"`
-	Devices []Device `json:"devices"`
-	Console string   `json:"console,omitempty"`
-	Web     string   `json:"web,omitempty"`
+	Admin    string   `json:"admin"`
+	Servers  []Server `json:"servers"`
+	Devices  []Device `json:"devices"`
+	Vault    string   `json:"vault"`
+	VaultKey string   `json:"vault_key"`
+	Console  string   `json:"console,omitempty"`
+	Web      string   `json:"web,omitempty"`
 	// WebSignIn signs any browser in as User.
 	WebSignIn string `json:"web_sign_in,omitempty"`
 }

@@ -117,7 +117,7 @@ func takeWatched(ctx context.Context, t *testing.T, bed *testbed.Bed, dir string
 // The parts share a cluster, and each has a directory of backups to itself.
 func TestBackups(t *testing.T) {
 	t.Parallel()
-	bed := testbed.Start(t, 1)
+	bed := testbed.Start(t, 1).WithoutVault() // Whose uploads change the metadata between two backups.
 	dev := bed.Device(1)
 	const files = 200
 	for i := range files {

@@ -15,7 +15,7 @@ const rottenText = "the last good copy"
 
 // startWithRot leaves every server's copy of plate rotten, unnoticed.
 func startWithRot(t *testing.T) *testbed.Bed {
-	bed := testbed.Start(t, 1)
+	bed := testbed.Start(t, 1).WithoutVault()
 	dev := bed.Device(1)
 	dev.Write("plate", rottenText)
 	dev.Write("other", "safe elsewhere")

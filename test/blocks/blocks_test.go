@@ -147,7 +147,7 @@ func openAdmin(t *testing.T, dir string) (_ *cluster.Admin, folder uint64) {
 
 func TestRotIsReportedAndHealed(t *testing.T) {
 	t.Parallel()
-	bed := testbed.Start(t, 1)
+	bed := testbed.Start(t, 1).WithoutVault()
 	small, large := fill(t, bed)
 	rot(t, bed, small, 2)
 	rot(t, bed, large, 1)
@@ -162,7 +162,7 @@ func TestRotIsReportedAndHealed(t *testing.T) {
 
 func TestADeviceSuppliesWhatEveryServerLost(t *testing.T) {
 	t.Parallel()
-	bed := testbed.Start(t, 1)
+	bed := testbed.Start(t, 1).WithoutVault()
 	small, large := fill(t, bed)
 	bed.Device(1).Run("pause").OK()
 	for _, gateway := range []string{"gateway1", "gateway2"} { // Their caches would do as well.
@@ -182,7 +182,7 @@ func TestADeviceSuppliesWhatEveryServerLost(t *testing.T) {
 
 func TestAWipedServerIsWholeOnceReady(t *testing.T) {
 	t.Parallel()
-	bed := testbed.Start(t, 1)
+	bed := testbed.Start(t, 1).WithoutVault()
 	_, large := fill(t, bed)
 	for _, name := range blockServers {
 		bed.Kill(name)
@@ -196,7 +196,7 @@ func TestAWipedServerIsWholeOnceReady(t *testing.T) {
 
 func TestADiskEmptiedUnderARunningServerFillsAgain(t *testing.T) {
 	t.Parallel()
-	bed := testbed.Start(t, 1)
+	bed := testbed.Start(t, 1).WithoutVault()
 	fill(t, bed)
 	for _, name := range []string{"packs", "index"} {
 		require.NoError(t, os.RemoveAll(filepath.Join(bed.Server("block2").Dir, name)))
@@ -209,7 +209,7 @@ func TestADiskEmptiedUnderARunningServerFillsAgain(t *testing.T) {
 
 func TestDrainEmptiesAServer(t *testing.T) {
 	t.Parallel()
-	bed := testbed.Start(t, 1)
+	bed := testbed.Start(t, 1).WithoutVault()
 	_, large := fill(t, bed)
 	bed.RunAdmin("server", "drain", "block3").OK()
 	bed.Kill("block3")
@@ -220,7 +220,7 @@ func TestDrainEmptiesAServer(t *testing.T) {
 
 func TestCollectionGivesDiskSpaceBack(t *testing.T) {
 	t.Parallel()
-	bed := testbed.Start(t, 1)
+	bed := testbed.Start(t, 1).WithoutVault()
 	small, large := fill(t, bed)
 	bed.Device(1).Write("large", "replaced, but retained")
 	bed.Sync()
@@ -248,7 +248,7 @@ func TestCollectionGivesDiskSpaceBack(t *testing.T) {
 
 func TestCollectionGivesBackTheZerosAfterQuietSaves(t *testing.T) {
 	t.Parallel()
-	bed := testbed.Start(t, 1)
+	bed := testbed.Start(t, 1).WithoutVault()
 	for storedBytes(t, bed) < 1<<20 {
 		bed.Device(1).Write(rand.Text(), string(random(1000)))
 		bed.Sync()
@@ -263,7 +263,7 @@ func TestCollectionGivesBackTheZerosAfterQuietSaves(t *testing.T) {
 
 func TestAnUploadResendsWhatCollectionTook(t *testing.T) {
 	t.Parallel()
-	bed := testbed.Start(t, 2)
+	bed := testbed.Start(t, 2).WithoutVault()
 	content := random(3 * wire.BlockSize)
 	file, err := os.Create(bed.Device(1).Path("slow"))
 	require.NoError(t, err)

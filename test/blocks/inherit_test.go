@@ -15,7 +15,7 @@ import (
 func TestOldContentIsReusedFromItsLastReachableCopy(t *testing.T) {
 	t.Parallel()
 	const files = 12
-	bed := testbed.Start(t, 2)
+	bed := testbed.Start(t, 2).WithoutVault()
 	a, b := bed.Device(1), bed.Device(2)
 	writeAll := func(dir string) {
 		for i := range files {
@@ -60,7 +60,7 @@ func TestOldContentIsReusedFromItsLastReachableCopy(t *testing.T) {
 
 func TestARestoreWaitsForTheServersThatHoldItsContent(t *testing.T) {
 	t.Parallel()
-	bed := testbed.Start(t, 1)
+	bed := testbed.Start(t, 1).WithoutVault()
 	d := bed.Device(1)
 	bed.Kill("block3")
 	bed.Kill("block4")

@@ -15,7 +15,7 @@ import (
 func TestABlockThatNoServerHasCountsAsLostUntilItIsBack(t *testing.T) {
 	t.Parallel()
 	dir := t.TempDir()
-	bed := testbed.StartIn(t, dir, 1)
+	bed := testbed.StartIn(t, dir, 1).WithoutVault()
 	bed.Device(1).Write("file", "text")
 	bed.Sync()
 	bed.Shutdown("dev1")

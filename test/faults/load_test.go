@@ -116,7 +116,7 @@ type load struct {
 
 func startLoad(t *testing.T) *load {
 	t.Parallel()
-	return loadOn(t, testbed.Start(t, 2))
+	return loadOn(t, testbed.Start(t, 2).WithoutVault())
 }
 
 func loadOn(t *testing.T, bed *testbed.Bed) *load {

@@ -37,7 +37,7 @@ type bed struct {
 }
 
 func start(b *testing.B) bed {
-	demo := testbed.Start(b, 0)
+	demo := testbed.Start(b, 0).WithoutVault()
 	admin, err := cluster.OpenAdmin(demo.Admin)
 	require.NoError(b, err)
 	b.Cleanup(admin.Close)

@@ -43,8 +43,7 @@ type bed struct {
 
 // start returns a cluster with one device, and no vault.
 func start(t *testing.T) *bed {
-	b := &bed{Bed: testbed.Start(t, 1), t: t, key: filepath.Join(t.TempDir(), vault.KeyFile)}
-	b.RunAdmin("vault", "off", "--yes").OK()
+	b := &bed{Bed: testbed.Start(t, 1).WithoutVault(), t: t, key: filepath.Join(t.TempDir(), vault.KeyFile)}
 	for _, name := range blockServers {
 		require.NoError(t, os.RemoveAll(filepath.Join(b.Dir, name, vault.KeyFile)))
 	}
