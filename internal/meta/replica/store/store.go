@@ -93,8 +93,12 @@ func (s *Store) configure(logger *slog.Logger) {
 		LBaseMaxBytes:               128 << 20,
 		CompactionConcurrencyRange:  func() (int, int) { return 1, 6 },
 		EventListener: &pebble.EventListener{
-			DataCorruption:  func(info pebble.DataCorruptionInfo) { s.fail(fmt.Errorf("%w: %w", ErrDamaged, info.Details)) },
-			BackgroundError: func(err error) { s.fail(classify(err)) },
+			DataCorruption: func(info pebble.DataCorruptionInfo) { s.fail(fmt.Errorf("%w: %w", ErrDamaged, info.Details)) },
+			BackgroundError: func(err error) {
+				if !errors.Is(err, pebble.ErrCancelledCompaction) { // A snapshot interrupts a flush, which Pebble then makes again.
+					s.fail(classify(err))
+				}
+			},
 		},
 	}
 	// Every lookup visits each layer of level 0, so a backlog there is cleared early.
