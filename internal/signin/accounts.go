@@ -23,6 +23,8 @@ func personIn(claims map[string]any, chosen string) (p person, _ error) {
 	p.isVouchedFor = chosen != ""
 	if fmt.Sprint(claims["email_verified"]) == "true" {
 		p.address, _ = claims["email"].(string)
+	} else if isOfItsTenant(claims) {
+		p.address, _ = claims[DefaultClaim].(string)
 	}
 	claim := cmp.Or(chosen, DefaultClaim)
 	if chosen == "" && claims[claim] == nil && claims["email"] != nil {
@@ -30,10 +32,17 @@ func personIn(claims map[string]any, chosen string) (p person, _ error) {
 	}
 	if p.name, _ = claims[claim].(string); p.name == "" {
 		return person{}, fmt.Errorf("the provider sent no %s: name the claim that has the user's name with `vouch admin signin set --user-claim`", claim)
-	} else if claim == "email" && p.address == "" {
+	} else if claim == "email" && p.address != p.name && (chosen == "" || !isOfItsTenant(claims)) {
 		return person{}, fmt.Errorf("the provider has not verified the address %q", p.name)
 	}
 	return p, nil
+}
+
+// isOfItsTenant reports an account in Entra that is no guest. That says nothing of addresses, and
+// its subject is not its id in SCIM, but only an administrator can set the name with which it signs in.
+func isOfItsTenant(claims map[string]any) bool {
+	home, hasHome := claims["idp"]
+	return claims["tid"] != nil && claims["oid"] != nil && claims["email_verified"] == nil && (!hasHome || fmt.Sprint(home) == fmt.Sprint(claims["iss"]))
 }
 
 // match is how well a new account fits the user whose name it bears. People can choose their names.

@@ -16,6 +16,8 @@ func TestWhichClaimNamesTheUser(t *testing.T) {
 		{`{"email": "a@b", "email_verified": "true"}`, "email", "a@b"},
 		{`{"email": "a@b", "email_verified": false}`, "", ""},
 		{`{"email": "a@b"}`, "email", ""},
+		{`{"email": "a@b", "tid": "t", "oid": "o"}`, "", ""},
+		{`{"email": "a@b", "tid": "t", "oid": "o"}`, "email", "a@b"},
 		{`{"email": "a@b", "email_verified": true}`, "upn", ""},
 		{`{"preferred_username": ["ana"]}`, "", ""},
 	} {
@@ -44,6 +46,24 @@ func TestWhichNewAccountMayBeAUser(t *testing.T) {
 		{&wire.Party{Name: "kim@b"}, "any", "", false},
 	} {
 		require.Equal(t, c.want, person{account: &wire.Account{Subject: c.subject}, address: c.address}.match(c.user) != contradicted, c)
+	}
+}
+
+func TestEntrasOwnAccountsSignInByTheNamesThatItGaveThem(t *testing.T) {
+	listed := &wire.Party{Name: "kim@b", ExternalId: "kim"}
+	for text, want := range map[string]bool{
+		`{"preferred_username": "Kim@b", "tid": "t", "oid": "o", "iss": "i"}`:                 true,
+		`{"preferred_username": "kim@b", "tid": "t", "oid": "o", "iss": "i", "idp": "other"}`: false,
+		`{"preferred_username": "kim@b", "tid": "t", "oid": "o", "email_verified": false}`:    false,
+		`{"preferred_username": "eve@b", "tid": "t", "oid": "o", "email": "kim@b"}`:           false,
+		`{"preferred_username": "kim@b"}`:                                                     false,
+	} {
+		var claims map[string]any
+		require.NoError(t, json.Unmarshal([]byte(text), &claims))
+		p, err := personIn(claims, "")
+		require.NoError(t, err)
+		p.account = &wire.Account{Subject: "pairwise"}
+		require.Equal(t, want, p.match(listed) == proved, text)
 	}
 }
 
