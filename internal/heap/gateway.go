@@ -15,9 +15,13 @@ func FitGateway(ctx context.Context) {
 	if os.Getenv("GOGC") != "" {
 		return
 	}
+	room := uint64(ShareOf(gatewayRoom))
+	if available := Available(); available > 0 && os.Getenv("GOMEMLIMIT") == "" {
+		debug.SetMemoryLimit(available / 10 * 9)
+	}
 	for {
 		collected := nextCollection()
-		debug.SetGCPercent(percentFor(measure().live, gatewayRoom))
+		debug.SetGCPercent(percentFor(measure().live, room))
 		select {
 		case <-ctx.Done():
 			return
