@@ -14,7 +14,9 @@ const lastYear = 2200
 func ParseUntil(text string, now time.Time) (untilNs int64, _ error) {
 	var from config.Duration
 	until, err := time.Parse(time.RFC3339, text)
-	if day, notADate := time.ParseInLocation(time.DateOnly, text, now.Location()); notADate == nil {
+	if shown, notShown := time.Parse(time.DateTime+" UTC", text); notShown == nil { // As the console shows one.
+		until = shown
+	} else if day, notADate := time.ParseInLocation(time.DateOnly, text, now.Location()); notADate == nil {
 		until = day.AddDate(0, 0, 1)
 	} else if from.UnmarshalText([]byte(text)) == nil {
 		until = now.Add(from.Duration)

@@ -131,7 +131,7 @@ func (a *Admin) Invite(ctx context.Context, change *wire.Change, user string, na
 	named := map[string]bool{}
 	for i, name := range names {
 		if err := identity.CheckName(name); err != nil {
-			return nil, err
+			return nil, rpc.Errorf(rpc.Invalid, "%v", err)
 		} else if named[name] {
 			return nil, fmt.Errorf("the device %s is named twice", name)
 		}

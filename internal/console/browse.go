@@ -64,6 +64,10 @@ func (c *console) folder(ctx context.Context, r *http.Request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
+	shown, err := c.shownOf(ctx, members.Members)
+	if err != nil {
+		return nil, err
+	}
 	heads, err := c.admin.Meta.Heads(ctx, &wire.HeadsRequest{Folders: []uint64{folder.Id}})
 	if err != nil {
 		return nil, err
@@ -72,7 +76,7 @@ func (c *console) folder(ctx context.Context, r *http.Request) (any, error) {
 	recent, err := c.revisions(ctx, &wire.HistoryRequest{Folder: folder.Id, AfterSeq: head - min(head, 2*listed)})
 	slices.Reverse(recent.Rows)
 	recent.Folder = folder.Name
-	return view{"Folder": folder, "Name": folder.Name, "Usage": c.usage(ctx, folder), "Members": members, "Recent": recent, "Device": r.FormValue("device")}, err
+	return view{"Folder": folder, "Name": folder.Name, "Usage": c.usage(ctx, folder), "Members": members, "Shown": shown, "Recent": recent, "Device": r.FormValue("device")}, err
 }
 
 func (c *console) history(ctx context.Context, r *http.Request) (any, error) {

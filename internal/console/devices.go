@@ -8,7 +8,9 @@ import (
 	"net/http"
 	"net/url"
 	"slices"
+	"strings"
 	"time"
+	"unicode"
 
 	"vouch/internal/brake"
 	"vouch/internal/health"
@@ -36,18 +38,52 @@ func (c *console) devices(ctx context.Context, r *http.Request) (any, error) {
 	} else if request.Prefix == "" {
 		keep = health.Device.IsListed
 	}
+	spellings, err := c.spellings(ctx, request.Prefix)
+	if err != nil {
+		return nil, err
+	}
 	var rows []health.Device
-	for began, more := time.Now(), true; more; {
-		list, err := c.admin.Meta.Devices(ctx, request)
+	from := string(request.Page) // A whole name.
+	spellings = slices.DeleteFunc(spellings, func(prefix string) bool { return prefix < from && !strings.HasPrefix(from, prefix) })
+	for began := time.Now(); len(spellings) > 0 && len(rows) < pageSize && time.Since(began) < searchTime; {
+		page, isWithin := strings.CutPrefix(from, spellings[0])
+		if !isWithin {
+			page = ""
+		}
+		list, err := c.admin.Meta.Devices(ctx, &wire.ListRequest{Prefix: spellings[0], Page: []byte(page), Limit: request.Limit})
 		if err != nil {
 			return nil, err
 		}
 		rows = append(rows, slices.DeleteFunc(reader.Judge(ctx, list), func(d health.Device) bool { return keep != nil && !keep(d) })...)
-		request = request.CloneVT()
-		request.Page = list.NextPage
-		more = len(request.Page) > 0 && len(rows) < pageSize && time.Since(began) < searchTime
+		if from = spellings[0] + string(list.NextPage); len(list.NextPage) == 0 {
+			spellings = spellings[1:]
+		}
 	}
-	return view{"Rows": rows, "Next": request.Page, "Prefix": request.Prefix, "Show": r.FormValue("show")}, nil
+	var next []byte
+	if len(spellings) > 0 {
+		next = []byte(max(from, spellings[0]))
+	}
+	return view{"Rows": rows, "Next": next, "Prefix": request.Prefix, "Show": r.FormValue("show")}, nil
+}
+
+// spellings returns, in order, the forms of a prefix in either case that some device has. The servers mind case.
+func (c *console) spellings(ctx context.Context, prefix string) ([]string, error) {
+	found := []string{""}
+	for _, letter := range prefix {
+		var longer []string
+		for _, start := range found {
+			for _, form := range slices.Compact([]rune{unicode.ToUpper(letter), unicode.ToLower(letter)}) {
+				list, err := c.admin.Meta.Devices(ctx, &wire.ListRequest{Prefix: start + string(form), Limit: 1})
+				if err != nil {
+					return nil, err
+				} else if len(list.Devices) > 0 {
+					longer = append(longer, start+string(form))
+				}
+			}
+		}
+		found = longer
+	}
+	return found, nil
 }
 
 func (c *console) device(ctx context.Context, r *http.Request) (any, error) {

@@ -25,7 +25,7 @@ const ListedFolders = 10
 // Room is what the shards said of their folders.
 type Room struct {
 	Usage *wire.UsageReply  // Nil unless every shard said.
-	Names map[uint64]string // Of the folders there, and of the first that block servers have stopped.
+	Names map[uint64]string // Of the folders there, and of the first that block servers have stopped. A deleted one's is empty.
 }
 
 func (r Room) name(folder uint64) string {
@@ -105,7 +105,11 @@ func (r *Report) judgeRoom(f Facts) {
 	named := uint64(0)
 	for _, listed := range reply.Folders {
 		folder := usage.Of(f.Room.name(listed.Folder), listed.Usage)
-		if r.Folders = append(r.Folders, folder); folder.NearQuota {
+		if name, isKnown := f.Room.Names[listed.Folder]; isKnown && name == "" {
+			if folder.NearQuota {
+				named++
+			}
+		} else if r.Folders = append(r.Folders, folder); folder.NearQuota {
 			named++
 			r.addFolder(NearQuota, f.Room, listed.Folder, fmt.Sprintf("takes %s of its quota of %s, history included", humanize.IBytes(listed.Usage.Taken()), humanize.IBytes(folder.QuotaBytes)))
 		}

@@ -6,6 +6,8 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/dustin/go-humanize"
+
 	"vouch/internal/wire"
 )
 
@@ -62,6 +64,14 @@ func (s Site) Assigned() string {
 		return fmt.Sprint("over ", len(s.Devices))
 	}
 	return fmt.Sprint(len(s.Devices))
+}
+
+// Bytes words one of its counts, which may be short.
+func (s Site) Bytes(count uint64) string {
+	if s.Unsure {
+		return "unknown"
+	}
+	return humanize.IBytes(count)
 }
 
 // Sources says where its devices look before the servers.

@@ -8,7 +8,6 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
 	"vouch/internal/cli/cliutil"
@@ -102,7 +101,7 @@ func listSitesCommand() *cobra.Command {
 		return cliutil.PrintList(cmd.OutOrStdout(), *asJSON, sites, headings, func(s health.Site) []string {
 			return []string{
 				s.Name, strings.Join(s.Subnets, " "), s.Assigned(), fmt.Sprint(s.Connected), s.Sources(),
-				humanize.IBytes(s.Received.Servers), humanize.IBytes(s.Received.Site), s.Summary(),
+				s.Bytes(s.Received.Servers), s.Bytes(s.Received.Site), s.Summary(),
 			}
 		})
 	})

@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"vouch/internal/health"
+	"vouch/internal/rpc"
 	"vouch/internal/wire"
 )
 
@@ -14,7 +15,7 @@ func (s *Surveyor) usage(ctx context.Context) *wire.UsageReply {
 	return reply
 }
 
-// folderNames names the folders that a report lists, as far as the control group says.
+// folderNames names the folders that a report lists, as the control group last said.
 func (s *Surveyor) folderNames(ctx context.Context, f health.Facts) map[uint64]string {
 	ctx, cancel := context.WithTimeout(ctx, answerTimeout)
 	defer cancel()
@@ -27,14 +28,26 @@ func (s *Surveyor) folderNames(ctx context.Context, f health.Facts) map[uint64]s
 	}
 	names := map[uint64]string{}
 	for _, id := range ids {
+		if f.Fleet != nil {
+			s.learnName(ctx, id)
+		}
 		if name, known := s.names.Load(id); known {
 			names[id] = name.(string)
-		} else if f.Fleet != nil {
-			if list, err := s.meta.Folders(ctx, &wire.ListRequest{FolderId: id}); err == nil {
-				names[id] = list.Folders[0].Name
-				s.names.Store(id, names[id])
-			}
 		}
 	}
 	return names
+}
+
+// learnName asks each time, since a name can pass to another folder. A deleted one gets the empty name.
+func (s *Surveyor) learnName(ctx context.Context, id uint64) {
+	list, err := s.meta.Folders(ctx, &wire.ListRequest{FolderId: id})
+	if err != nil {
+		return
+	}
+	switch holder, err := s.meta.Folder(ctx, list.Folders[0].Name); {
+	case err == nil && holder.Id == id:
+		s.names.Store(id, holder.Name)
+	case err == nil || rpc.CodeOf(err) == rpc.NotFound:
+		s.names.Store(id, "")
+	}
 }
