@@ -23,7 +23,7 @@ func valueIn[T any](b browser, script string) T {
 func TestTheConsoleFollowsNoNameThatHasPassedOn(t *testing.T) {
 	t.Parallel()
 	bed := testbed.Start(t, 1)
-	admin := func(args ...string) string { return bed.RunAdmin(args...).OK() }
+	admin := func(args ...string) { bed.RunAdmin(args...).OK() }
 	address, password, _ := startConsole(t, bed)
 	b := startBrowser(t)
 	b.logIn(address, password)
@@ -56,7 +56,7 @@ func TestTheConsoleFollowsNoNameThatHasPassedOn(t *testing.T) {
 func TestTheConsoleTakesWhatPeopleTypeAndClick(t *testing.T) {
 	t.Parallel()
 	bed := testbed.Start(t, 1)
-	admin := func(args ...string) string { return bed.RunAdmin(args...).OK() }
+	admin := func(args ...string) { bed.RunAdmin(args...).OK() }
 	admin("user", "add", "ben")
 	admin("site", "add", "london")
 	names := []string{"Ana-MacBook", "anatole", "another"}
