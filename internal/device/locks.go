@@ -1,6 +1,7 @@
 package device
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -16,7 +17,7 @@ import (
 
 // The calls about locks that hold across devices.
 const (
-	CallLock   socket.Call[string, socket.None]   = "lock"
+	CallLock   socket.Call[string, bool]          = "lock"   // True if nothing has that name.
 	CallUnlock socket.Call[string, bool]          = "unlock" // False if it was not locked.
 	CallLocks  socket.Call[socket.None, LockList] = "locks"
 )
@@ -31,7 +32,11 @@ type LockList struct {
 }
 
 func (d *Device) serveLocks(mux socket.Mux) {
-	order(d, mux, CallLock, func(ctx context.Context, path string, _ *socket.Stream) error { return d.Lock(ctx, path) })
+	query(d, mux, CallLock, func(ctx context.Context, path string, _ *socket.Stream) (bool, error) {
+		err := d.Lock(ctx, path)
+		subject, _ := d.core.LockSubject(path)
+		return subject.ID == 0, err
+	})
 	query(d, mux, CallUnlock, func(ctx context.Context, path string, _ *socket.Stream) (bool, error) { return d.Unlock(ctx, path) })
 	query(d, mux, CallLocks, func(ctx context.Context, _ socket.None, _ *socket.Stream) (list LockList, _ error) {
 		if err := d.locks.CatchUp(ctx, d.folderIDs()...); err != nil {
@@ -49,7 +54,7 @@ func (d *Device) folderIDs() (ids []uint64) {
 	return ids
 }
 
-// Lock takes the lock of the file that has a path on the servers, and returns once its newest revision can be read here.
+// Lock takes the lock of whatever has a path on the servers, and returns once its newest revision can be read here.
 func (d *Device) Lock(ctx context.Context, path string) error {
 	for {
 		subject, isNew, err := d.lockShown(ctx, path)
@@ -59,7 +64,7 @@ func (d *Device) Lock(ctx context.Context, path string) error {
 		// Taking it has brought the device up to date, which may have given the path to another file.
 		if now, _ := d.core.LockSubject(path); now.Folder == subject.Folder && now.ID == subject.ID {
 			return nil
-		} else if isNew {
+		} else if isNew && !subject.ByName { // A lock by name is on that path whatever has come there.
 			if _, err := d.locks.Release(ctx, subject); err != nil {
 				return err
 			}
@@ -83,19 +88,31 @@ func (d *Device) lockShown(ctx context.Context, path string) (_ locks.File, isNe
 			subject, err = d.core.LockSubject(path)
 		}
 	}
+	if err == nil && subject.ID == 0 {
+		err = d.awaitDirectory(ctx, subject)
+	}
 	if err == nil {
 		switch s := d.core.Standing(subject); {
-		case s.Known:
+		case s.Known, subject.ID == 0:
 			isNew, err = s.Lock.GetDevice() != d.Name(), d.locks.Take(ctx, subject)
 		case s.Exists:
-			err = errors.New("it is only on this device, so it needs no lock")
-		case s.Lock == nil:
-			err = syscall.ENOENT
-		case s.Lock.Device != d.Name():
-			err = &locks.TakenError{Lock: s.Lock}
+			err = errOnlyHere
 		}
 	}
 	return subject, isNew, err
+}
+
+var errOnlyHere = errors.New("it is only on this device, so it needs no lock")
+
+// awaitDirectory returns once the servers have that of an absent name, under the path that it has here.
+func (d *Device) awaitDirectory(ctx context.Context, absent locks.File) error {
+	directory := locks.File{Folder: absent.Folder, ID: absent.Place.Directory}
+	if directory.ID == wire.RootDirectory {
+		return nil
+	} else if err := cmp.Or(d.locks.AwaitSent(ctx, directory), d.locks.AwaitMoved(ctx, directory)); err != nil || d.core.Standing(directory).Known {
+		return err
+	}
+	return errOnlyHere
 }
 
 // Unlock releases a lock once the file's saves are acknowledged, and reports whether there was one.

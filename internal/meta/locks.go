@@ -34,13 +34,17 @@ func (s *Server) registerLockCalls(mux *rpc.Mux) {
 
 func (s *Server) lock(ctx context.Context, request *wire.LockRequest) (*wire.LockReply, error) {
 	shard := wire.ShardOf(request.Folder)
-	if s.commandFormat(shard) < formats.Locks {
+	needed := uint32(formats.Locks)
+	if request.Verb == wire.LockRequest_TAKE && request.Place != nil {
+		needed = formats.NameLocks
+	}
+	if s.commandFormat(shard) < needed {
 		// Only a leader that has caught up knows the format.
 		if _, err := readShard(ctx, s, shard, folder.State); err != nil {
 			return nil, err
 		}
-		if s.commandFormat(shard) < formats.Locks {
-			return nil, rpc.Errorf(rpc.Invalid, "locks need every metadata server to be upgraded")
+		if s.commandFormat(shard) < needed {
+			return nil, rpc.Errorf(rpc.Invalid, "that lock needs every metadata server to be upgraded")
 		}
 	}
 	result, err := s.command(ctx, shard, &wire.ShardCommand{Lock: request, TimeNs: s.now().UnixNano()})

@@ -26,7 +26,7 @@ const (
 type LockRequest_Verb int32
 
 const (
-	LockRequest_TAKE        LockRequest_Verb = 0 // The name that `file` has. It does nothing if another device holds that.
+	LockRequest_TAKE        LockRequest_Verb = 0 // The name that `file` has, or `place` if that is set. It does nothing if another device holds that.
 	LockRequest_RELEASE     LockRequest_Verb = 1 // The lock at `place`, if `device` holds it under `id`.
 	LockRequest_RELEASE_ALL LockRequest_Verb = 2 // All that `device` holds, or its automatic ones, unless it has taken one since `id`.
 )
@@ -78,7 +78,7 @@ type Lock struct {
 	Id            uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"` // The version of the folder's locks at which it was last taken.
 	Device        string                 `protobuf:"bytes,2,opt,name=device,proto3" json:"device,omitempty"`
 	Place         *Place                 `protobuf:"bytes,3,opt,name=place,proto3" json:"place,omitempty"`
-	File          uint64                 `protobuf:"fixed64,4,opt,name=file,proto3" json:"file,omitempty"`                  // The one that has the name, or had it last.
+	File          uint64                 `protobuf:"fixed64,4,opt,name=file,proto3" json:"file,omitempty"`                  // The one that has the name, or had it last, or else its NameID.
 	Automatic     bool                   `protobuf:"varint,5,opt,name=automatic,proto3" json:"automatic,omitempty"`         // Taken by opening the file, and given back when that is done.
 	TimeNs        int64                  `protobuf:"varint,6,opt,name=time_ns,json=timeNs,proto3" json:"time_ns,omitempty"` // When it was taken, by the shard's clock.
 	User          string                 `protobuf:"bytes,160,opt,name=user,proto3" json:"user,omitempty"`                  // As in Revision.

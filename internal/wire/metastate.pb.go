@@ -612,6 +612,7 @@ type LogEntry struct {
 	Job            uint64                 `protobuf:"fixed64,130,opt,name=job,proto3" json:"job,omitempty"`                                           // As in its op.
 	PeakNs         int64                  `protobuf:"varint,131,opt,name=peak_ns,json=peakNs,proto3" json:"peak_ns,omitempty"`                        // The latest time of any earlier revision, if that is after its own: a clock has gone back.
 	VersionControl bool                   `protobuf:"varint,16,opt,name=version_control,json=versionControl,proto3" json:"version_control,omitempty"` // As in its op, from format 5.
+	Output         bool                   `protobuf:"varint,70,opt,name=output,proto3" json:"output,omitempty"`                                       // Likewise, from format 8.
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -705,6 +706,13 @@ func (x *LogEntry) GetPeakNs() int64 {
 func (x *LogEntry) GetVersionControl() bool {
 	if x != nil {
 		return x.VersionControl
+	}
+	return false
+}
+
+func (x *LogEntry) GetOutput() bool {
+	if x != nil {
+		return x.Output
 	}
 	return false
 }
@@ -1586,7 +1594,7 @@ const file_metastate_proto_rawDesc = "" +
 	"hasTickets\x12'\n" +
 	"\x0fdepartures_from\x18= \x01(\x04R\x0edeparturesFrom\" \n" +
 	"\x06Ticket\x12\x16\n" +
-	"\x06number\x18\x01 \x01(\x04R\x06number\"\x8b\x02\n" +
+	"\x06number\x18\x01 \x01(\x04R\x06number\"\xa3\x02\n" +
 	"\bLogEntry\x12+\n" +
 	"\brevision\x18\x01 \x01(\v2\x0f.vouch.RevisionR\brevision\x12\x1a\n" +
 	"\breplaces\x18\x02 \x01(\x04R\breplaces\x12\x16\n" +
@@ -1596,7 +1604,8 @@ const file_metastate_proto_rawDesc = "" +
 	"\x06writer\x18\x0f \x01(\tR\x06writer\x12\x11\n" +
 	"\x03job\x18\x82\x01 \x01(\x06R\x03job\x12\x18\n" +
 	"\apeak_ns\x18\x83\x01 \x01(\x03R\x06peakNs\x12'\n" +
-	"\x0fversion_control\x18\x10 \x01(\bR\x0eversionControl\"\xee\x02\n" +
+	"\x0fversion_control\x18\x10 \x01(\bR\x0eversionControl\x12\x16\n" +
+	"\x06output\x18F \x01(\bR\x06output\"\xee\x02\n" +
 	"\bTreeNode\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12\x1c\n" +
 	"\tdirectory\x18\x02 \x01(\x06R\tdirectory\x12!\n" +

@@ -222,6 +222,7 @@ func (m *LogEntry) CloneVT() *LogEntry {
 	r.Job = m.Job
 	r.PeakNs = m.PeakNs
 	r.VersionControl = m.VersionControl
+	r.Output = m.Output
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -745,6 +746,9 @@ func (this *LogEntry) EqualVT(that *LogEntry) bool {
 		return false
 	}
 	if this.VersionControl != that.VersionControl {
+		return false
+	}
+	if this.Output != that.Output {
 		return false
 	}
 	if this.Job != that.Job {
@@ -1737,6 +1741,18 @@ func (m *LogEntry) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x8
 		i--
 		dAtA[i] = 0x91
+	}
+	if m.Output {
+		i--
+		if m.Output {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb0
 	}
 	if m.VersionControl {
 		i--
@@ -2872,6 +2888,9 @@ func (m *LogEntry) SizeVT() (n int) {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.VersionControl {
+		n += 3
+	}
+	if m.Output {
 		n += 3
 	}
 	if m.Job != 0 {
@@ -4983,6 +5002,26 @@ func (m *LogEntry) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.VersionControl = bool(v != 0)
+		case 70:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Output", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Output = bool(v != 0)
 		case 130:
 			if wireType != 1 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Job", wireType)
@@ -9029,6 +9068,26 @@ func (m *LogEntry) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.VersionControl = bool(v != 0)
+		case 70:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Output", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Output = bool(v != 0)
 		case 130:
 			if wireType != 1 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Job", wireType)

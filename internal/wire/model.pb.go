@@ -1056,6 +1056,7 @@ type Op struct {
 	ShownAsCopy   bool         `protobuf:"varint,25,opt,name=shown_as_copy,json=shownAsCopy,proto3" json:"shown_as_copy,omitempty"` // Its device shows it under another name, so it does not merge with equal content.
 	ApartFrom     uint64       `protobuf:"fixed64,27,opt,name=apart_from,json=apartFrom,proto3" json:"apart_from,omitempty"`        // Its device shows it beside this file. If its parent has ended in that, it concerns a new file instead.
 	Remade        uint64       `protobuf:"fixed64,26,opt,name=remade,proto3" json:"remade,omitempty"`                               // A directory above a deletion that its author has made anew. Moves from above that do not drop the deletion.
+	Output        bool         `protobuf:"varint,79,opt,name=output,proto3" json:"output,omitempty"`                                // Its folder lists the file as one, by the rules that its device has.
 	Moved         bool         `protobuf:"varint,110,opt,name=moved,proto3" json:"moved,omitempty"`                                 // A deletion of what the device has just saved in another folder, or that save. It then beats a deletion even if it changes nothing, and counts as moved there.
 	Lost          *Lost        `protobuf:"bytes,190,opt,name=lost,proto3" json:"lost,omitempty"`                                    // Set if it is sent again.
 	First         *FirstCommit `protobuf:"bytes,170,opt,name=first,proto3" json:"first,omitempty"`                                  // Set if it is sent again.
@@ -1245,6 +1246,13 @@ func (x *Op) GetRemade() uint64 {
 		return x.Remade
 	}
 	return 0
+}
+
+func (x *Op) GetOutput() bool {
+	if x != nil {
+		return x.Output
+	}
+	return false
 }
 
 func (x *Op) GetMoved() bool {
@@ -1783,7 +1791,7 @@ const file_model_proto_rawDesc = "" +
 	"\x05place\x18\x02 \x01(\x04R\x05place\x12\x12\n" +
 	"\x04mode\x18\x03 \x01(\x04R\x04mode\x12\x14\n" +
 	"\x05mtime\x18\x04 \x01(\x04R\x05mtime\x12\x16\n" +
-	"\x06xattrs\x18\x05 \x01(\x04R\x06xattrs\"\xd9\x06\n" +
+	"\x06xattrs\x18\x05 \x01(\x04R\x06xattrs\"\xf1\x06\n" +
 	"\x02Op\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\"\n" +
 	"\x04verb\x18\x02 \x01(\x0e2\x0e.vouch.Op.VerbR\x04verb\x12\x12\n" +
@@ -1811,7 +1819,8 @@ const file_model_proto_rawDesc = "" +
 	"\rshown_as_copy\x18\x19 \x01(\bR\vshownAsCopy\x12\x1d\n" +
 	"\n" +
 	"apart_from\x18\x1b \x01(\x06R\tapartFrom\x12\x16\n" +
-	"\x06remade\x18\x1a \x01(\x06R\x06remade\x12\x14\n" +
+	"\x06remade\x18\x1a \x01(\x06R\x06remade\x12\x16\n" +
+	"\x06output\x18O \x01(\bR\x06output\x12\x14\n" +
 	"\x05moved\x18n \x01(\bR\x05moved\x12 \n" +
 	"\x04lost\x18\xbe\x01 \x01(\v2\v.vouch.LostR\x04lost\x12)\n" +
 	"\x05first\x18\xaa\x01 \x01(\v2\x12.vouch.FirstCommitR\x05first\"G\n" +

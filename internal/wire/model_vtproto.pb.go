@@ -321,6 +321,7 @@ func (m *Op) CloneVT() *Op {
 	r.ShownAsCopy = m.ShownAsCopy
 	r.ApartFrom = m.ApartFrom
 	r.Remade = m.Remade
+	r.Output = m.Output
 	r.Moved = m.Moved
 	r.Lost = m.Lost.CloneVT()
 	r.First = m.First.CloneVT()
@@ -930,6 +931,9 @@ func (this *Op) EqualVT(that *Op) bool {
 		return false
 	}
 	if this.Sum != that.Sum {
+		return false
+	}
+	if this.Output != that.Output {
 		return false
 	}
 	if this.Crossed != that.Crossed {
@@ -1998,6 +2002,18 @@ func (m *Op) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xd0
 	}
+	if m.Output {
+		i--
+		if m.Output {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xf8
+	}
 	if m.Sum != 0 {
 		i -= 4
 		binary.LittleEndian.PutUint32(dAtA[i:], uint32(m.Sum))
@@ -2934,6 +2950,9 @@ func (m *Op) SizeVT() (n int) {
 	}
 	if m.Sum != 0 {
 		n += 6
+	}
+	if m.Output {
+		n += 3
 	}
 	if m.Crossed {
 		n += 3
@@ -5531,6 +5550,26 @@ func (m *Op) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Sum = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
 			iNdEx += 4
+		case 79:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Output", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Output = bool(v != 0)
 		case 90:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Crossed", wireType)
@@ -8989,6 +9028,26 @@ func (m *Op) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Sum = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
 			iNdEx += 4
+		case 79:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Output", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Output = bool(v != 0)
 		case 90:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Crossed", wireType)

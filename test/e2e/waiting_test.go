@@ -59,7 +59,7 @@ func TestLocksKeepOddNamesIntact(t *testing.T) {
 	}
 	d.Run("locks", "--json").JSON(&rows)
 	require.Equal(t, "shared/a\xff", string(rows[0].Path))
-	d.Run("lock", d.Path("no\nsuch")).Fails(1, `lock "shared/no\nsuch": `)
+	d.Run("lock", d.Path("no\nsuch/a")).Fails(1, `lock "shared/no\nsuch/a": `)
 }
 
 func TestALockBehindAnUploadIsOfAPathThatTheServersKnow(t *testing.T) {

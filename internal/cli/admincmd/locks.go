@@ -69,7 +69,9 @@ The holder loses no work: a save that it has yet to send becomes a conflict copy
 			return err
 		case len(locks) == 0:
 			return errors.New("there is no such lock: see `vouch admin lock list`")
-		case *device == "" && locks[len(locks)-1].Path != path:
+		case *device == "" && locks[0].Path == path:
+			locks = locks[:1] // A directory's own.
+		case *device == "":
 			return fmt.Errorf("%s is a directory: name one file in it, or whose locks to break with --device", path)
 		}
 		for _, lock := range locks {

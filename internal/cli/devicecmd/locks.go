@@ -17,12 +17,19 @@ import (
 func lockCommand() *cobra.Command {
 	return &cobra.Command{
 		Use:   "lock PATH...",
-		Short: "Keep other devices from changing a file",
+		Short: "Keep other devices from changing a file, or taking a name",
 		Long: `Lock a file until ` + "`vouch unlock`" + `. Other devices can read it, but not change, move or delete it.
-It returns once the file's newest revision can be read here. If another device has the lock, it names that device and exits 1.`,
-		Example: "  vouch lock cover.psd",
+It returns once the file's newest revision can be read here. If another device has the lock, it names that device and exits 1.
+A directory or an absent name can be locked too. That leaves what is in the directory free.`,
+		Example: "  vouch lock cover.psd\n  vouch lock renders/v003 && mkdir renders/v003",
 		Args:    cobra.MinimumNArgs(1),
-		RunE:    eachPath(naming(calling(device.CallLock))),
+		RunE: eachPath(naming(func(cmd *cobra.Command, at target) error {
+			isAbsent, err := ask(cmd, at.state, device.CallLock, at.path)
+			if err == nil && isAbsent {
+				tell(cmd, "%s does not exist yet, and its name is now locked", cliutil.Text(at.path))
+			}
+			return err
+		})),
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 
 	"vouch/internal/device/rules/ignore"
 	"vouch/internal/device/store/content"
+	"vouch/internal/device/sync/ignorefiles"
 	"vouch/internal/wire"
 )
 
@@ -108,7 +109,7 @@ func (c *Core) heedUnshownRules(ctx context.Context, f *folder) {
 			if k.folder != f {
 				continue
 			}
-			if r := c.peek(k).GetRemote(); isRulesFile(r.GetPlace()) && r.Content.GetSize() > 0 && r.Content.Size <= ignore.MaxBytes && r.Device != c.cfg.Device {
+			if r := c.peek(k).GetRemote(); ignorefiles.IsFileAt(r.GetPlace()) && r.Content.GetSize() > 0 && r.Content.Size <= ignore.MaxBytes && r.Device != c.cfg.Device {
 				unshown = append(unshown, r)
 			}
 		}

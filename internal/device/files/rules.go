@@ -7,6 +7,7 @@ import (
 	"vouch/internal/device/rules/report"
 	"vouch/internal/device/store/content"
 	"vouch/internal/device/sync/ignorefiles"
+	"vouch/internal/device/sync/outputs"
 	"vouch/internal/device/tree"
 	"vouch/internal/wire"
 )
@@ -96,4 +97,6 @@ func (v forRules) ComesOfPrivate(e tree.File, hasNamesake bool) bool {
 	return v.c.intent.ComesOfPrivate(e, hasNamesake)
 }
 
-func isRulesFile(place *wire.Place) bool { return ignorefiles.IsFileAt(place) }
+func isRulesFile(place *wire.Place) bool {
+	return ignorefiles.IsFileAt(place) || outputs.IsFileAt(place)
+}

@@ -90,6 +90,8 @@ func (w *writer) isKeptElsewhere(op *wire.Op) bool {
 	return op.GetVersionControl() || op.GetMoved() && op.Verb == wire.Op_DELETE && w.format >= formats.MovesOut
 }
 
+func (w *writer) isOutput(op *wire.Op) bool { return w.format >= formats.Outputs && op.GetOutput() }
+
 // events returns what the brake takes an interest in, and the device's sweep after the commit.
 func (w *writer) events(commit *wire.ShardCommit, sweep *wire.Sweep) (events []brake.Event, _ *wire.Sweep) {
 	formatted := map[string]bool{} // The names at which the commit has so far created a known format.
@@ -215,7 +217,7 @@ func (w *writer) harm(op *wire.Op, verb brake.Verb, file uint64, after brake.Con
 	old := w.entry(node.Seq)
 	change := brake.Change{
 		Verb: verb, Before: brake.Content{Size: old.Revision.Content.GetSize(), Look: brake.Look(old.Look)}, After: after,
-		Theirs: writerOf(old) != w.device, Format: w.format,
+		Theirs: writerOf(old) != w.device && !w.isOutput(op), Format: w.format,
 	}
 	if verb == brake.Replace && sameStart(old.Revision.Content, op.Content) {
 		change.Before.Look, change.After.Look = brake.Unchanged, brake.Unchanged
@@ -266,7 +268,7 @@ func sameStart(a, b *wire.Content) bool {
 // describe gives an entry its content's look and writer. Both outlast a move, a touch and a rewind.
 func (w *writer) describe(entry *wire.LogEntry, previous *wire.Revision) *wire.LogEntry {
 	next := entry.Revision
-	if w.format < formats.Brake || next.Content == nil {
+	if entry.Output = w.isOutput(w.op); w.format < formats.Brake || next.Content == nil {
 		return entry
 	}
 	var source *wire.LogEntry

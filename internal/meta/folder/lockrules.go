@@ -39,10 +39,20 @@ func (w *writer) barrier(op *wire.Op, s subject) *wire.Lock {
 		return w.foreignLock(s.head.Place)
 	case op.Verb != wire.Op_MOVE && op.Verb != wire.Op_DELETE:
 		return nil
+	case w.locksDirectory(s.head) != nil:
+		return w.locksDirectory(s.head)
 	case w.aboveLocks == nil: // This device can move none of these, so they stand for the whole commit.
 		w.aboveLocks = w.directoriesAbove(w.locksAgainst(w.device))
 	}
 	return w.aboveLocks[s.file]
+}
+
+// locksDirectory returns another device's lock on a directory's own name, which leaves what is in it free.
+func (w *writer) locksDirectory(r *wire.Revision) *wire.Lock {
+	if w.format < formats.NameLocks || !isDirectory(r) {
+		return nil
+	}
+	return w.foreignLock(r.Place)
 }
 
 func (v view) locksAgainst(device string) []*wire.Lock {
@@ -79,7 +89,7 @@ func (w *writer) turnAway(op *wire.Op, s subject, lock *wire.Lock) *wire.Memo {
 }
 
 func lockedBy(lock *wire.Lock, r *wire.Revision) string {
-	if isDirectory(r) {
+	if isDirectory(r) && !lock.Place.EqualVT(r.Place) {
 		return "a file in it" + wire.LockedBy + wire.Author(lock.User, lock.Device)
 	}
 	return "it" + wire.LockedBy + wire.Author(lock.User, lock.Device)
@@ -104,7 +114,7 @@ func (w *writer) carryLocks(previous, next *wire.Revision) {
 		for _, lock := range loadAll[wire.Lock](w, w.locksKey(next.File)) {
 			w.endLock(lock)
 		}
-	case !isDirectory(next) && !next.Deleted:
+	case !next.Deleted && (!isDirectory(next) || w.format >= formats.NameLocks):
 		if lock := w.lockFor(previous, next); lock != nil {
 			w.endLock(lock)
 			w.putLock(&wire.Lock{Id: lock.Id, Device: lock.Device, User: lock.User, Place: next.Place, File: next.File, Automatic: lock.Automatic, TimeNs: lock.TimeNs, Trail: w.trailAfter(lock, next.Place)})

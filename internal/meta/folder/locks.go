@@ -55,10 +55,16 @@ func (s shard) changeLocks(request *wire.LockRequest, timeNs int64) {
 	s.Lock = &wire.LockReply{}
 	switch request.Verb {
 	case wire.LockRequest_TAKE:
-		if s.Lock.Outdated = s.format >= formats.LockReleases && w.mayPrecedeRelease(request); s.Lock.Outdated {
-			break
+		head, err := w.toLock(request)
+		file := request.File
+		if s.format >= formats.NameLocks && err == nil {
+			file = head.File
 		}
-		s.Lock.Lock, s.Lock.Seq, s.Refusal = w.take(request.File, request.Automatic)
+		if s.format >= formats.LockReleases && w.mayPrecedeRelease(file, request.After) {
+			s.Lock.Outdated = true
+		} else if s.Refusal = err; err == nil {
+			s.Lock.Lock, s.Lock.Seq, s.Refusal = w.take(head, request.Automatic)
+		}
 	case wire.LockRequest_RELEASE:
 		if lock := w.lockAt(request.Place); lock != nil && lock.Id == request.Id && lock.Device == w.device {
 			w.release(lock)
@@ -89,15 +95,32 @@ func (s shard) endEveryLock() {
 	}
 }
 
-// take gives even a lock that its device holds a new id, so that no release which is still on its way can end it.
-func (w *writer) take(file uint64, automatic bool) (_ *wire.Lock, seq uint64, _ error) {
-	head := w.head(file)
-	switch {
-	case head == nil || head.Deleted:
-		return nil, 0, rpc.Errorf(rpc.NotFound, "the servers have no such file")
-	case isDirectory(head):
-		return nil, 0, rpc.Errorf(rpc.Invalid, "a directory cannot be locked")
+// toLock returns the newest revision of what a request would lock. For an absent name it makes one up.
+func (w *writer) toLock(request *wire.LockRequest) (*wire.Revision, error) {
+	if w.format < formats.NameLocks || request.Place == nil {
+		switch head := w.head(request.File); {
+		case head == nil || head.Deleted:
+			return nil, rpc.Errorf(rpc.NotFound, "the servers have no such file")
+		case isDirectory(head):
+			return nil, rpc.Errorf(rpc.Invalid, "a directory cannot be locked but by its name")
+		default:
+			return head, nil
+		}
 	}
+	directory, node := w.node(request.Place.Directory)
+	place := &wire.Place{Directory: directory, Name: request.Place.Name}
+	if err := wire.CheckName(place.Name); err != nil {
+		return nil, rpc.Errorf(rpc.Invalid, "%v", err)
+	} else if directory != wire.RootDirectory && (!node.GetIsDirectory() || node.Deleted) {
+		return nil, rpc.Errorf(rpc.NotFound, "the servers have no such directory")
+	} else if file := w.occupant(place); file != 0 {
+		return w.head(file), nil
+	}
+	return &wire.Revision{File: wire.NameID(place), Place: place, Seq: w.folder.Head.Seq}, nil
+}
+
+// take gives even a lock that its device holds a new id, so that no release which is still on its way can end it.
+func (w *writer) take(head *wire.Revision, automatic bool) (_ *wire.Lock, seq uint64, _ error) {
 	old, summary, since := w.lockAt(head.Place), w.folder.Locks.GetSummary(), w.timeNs
 	switch {
 	case old != nil && old.Device != w.device:

@@ -179,7 +179,7 @@ func (w *writer) create(op *wire.Op, s subject) (*wire.Memo, error) {
 		return w.add(s.head, next), nil
 	}
 	switch {
-	case !rival.Deleted && w.merges(op, rival):
+	case !rival.Deleted && w.merges(op, rival) && w.locksDirectory(rival) == nil:
 		if s.head == nil {
 			kv.Save(w.tx, w.nodeKey(s.file), &wire.TreeNode{AliasOf: rival.File})
 		}

@@ -22,6 +22,9 @@ func (w *writer) release(lock *wire.Lock) {
 		return
 	}
 	locks, file := w.folder.Locks, cmp.Or(w.occupant(lock.Place), lock.File)
+	if w.format >= formats.NameLocks {
+		file = cmp.Or(w.occupant(lock.Place), wire.NameID(lock.Place))
+	}
 	locks.Releases = slices.DeleteFunc(locks.Releases, func(r *wire.LockRelease) bool { return r.File == file })
 	if len(locks.Releases) == keptReleases {
 		locks.ReleasedBefore, locks.Releases = locks.Releases[0].Version, locks.Releases[1:]
@@ -30,12 +33,12 @@ func (w *writer) release(lock *wire.Lock) {
 }
 
 // mayPrecedeRelease is false for an earlier device's request, which names no version.
-func (w *writer) mayPrecedeRelease(take *wire.LockRequest) bool {
+func (w *writer) mayPrecedeRelease(file uint64, after *uint64) bool {
 	last := w.folder.Locks.GetReleasedBefore()
 	for _, release := range w.folder.Locks.GetReleases() {
-		if release.File == take.File {
+		if release.File == file {
 			last = release.Version
 		}
 	}
-	return take.After != nil && *take.After < last
+	return after != nil && *after < last
 }

@@ -148,7 +148,7 @@ func (v view) harms(entry *wire.LogEntry) bool {
 		return true
 	}
 	return !sameStart(old.Revision.Content, r.Content) && brake.Judge(brake.Change{
-		Verb: verb, Before: before, After: brake.Content{Size: r.Content.GetSize(), Look: brake.Look(entry.Look)}, Theirs: writerOf(old) != r.Device, Format: formats.Shard,
+		Verb: verb, Before: before, After: brake.Content{Size: r.Content.GetSize(), Look: brake.Look(entry.Look)}, Theirs: writerOf(old) != r.Device && !entry.Output, Format: formats.Shard,
 	}) != brake.None
 }
 

@@ -12,12 +12,12 @@ import (
 // finishingTime is how long after making an entry a copier may still be giving it its mode and times.
 const finishingTime = time.Hour
 
-// WithoutFinishing returns a commit without the revisions that only finish new entries, and so are no part of a mass change.
+// WithoutFinishing returns a commit without the revisions that only finish new entries or are of outputs, and so are no part of a mass change.
 func WithoutFinishing(r kv.Reader, commit *wire.FolderCommit) (_ *wire.FolderCommit, err error) {
 	defer kv.Catch(&err)
 	v, rest := view{r, commit.Folder}, &wire.FolderCommit{Folder: commit.Folder, VersionControl: commit.VersionControl}
 	for _, revision := range commit.Revisions {
-		if !v.finishes(revision) {
+		if !v.finishes(revision) && (len(revision.Parent) == 0 || !v.entry(revision.Seq).Output) {
 			rest.Revisions = append(rest.Revisions, revision)
 		}
 	}

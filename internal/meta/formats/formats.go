@@ -63,6 +63,8 @@ const (
 
 	Departures = 8 // The names that files have left are listed.
 	Vault      = 8 // Blocks are queued for a vault, and located in it.
+	NameLocks  = 8 // A directory or an absent name can be locked.
+	Outputs    = 8 // An output is as if its device had written it, and no part of a mass change.
 	DoubtLists = 8 // A folder lists its doubted files.
 )
 

@@ -19,6 +19,7 @@ import (
 	"vouch/internal/device/rules/seen"
 	"vouch/internal/device/store/index"
 	"vouch/internal/device/sync/ignorefiles"
+	"vouch/internal/device/sync/outputs"
 	"vouch/internal/device/tree"
 	"vouch/internal/device/vfs"
 )
@@ -88,9 +89,10 @@ type Process = vfs.Process
 
 // Judge is all that a device knows of its programs.
 type Judge struct {
-	cfg   Config
-	core  Core
-	rules *ignorefiles.Book
+	cfg     Config
+	core    Core
+	rules   *ignorefiles.Book
+	outputs *outputs.Lists
 
 	knowledge
 	privacy
@@ -105,6 +107,7 @@ type Judge struct {
 // New returns a Judge, of which nothing may be asked about programs before Load.
 func New(cfg Config) *Judge {
 	j := &Judge{cfg: cfg, core: cfg.Core, rules: cfg.Rules, privacy: newPrivacy(), office: newOffice(), jobs: newJobs(), misled: finished.Errors{}}
+	j.outputs = outputs.New(cfg.Core)
 	j.taint, j.outdated = j.newTaint(), newLRU[outdated, string](maxOutdated)
 	j.consumed = Inputs{Host: cfg.Core, Index: cfg.Index, Table: cfg.Tables.Consumed, Remote: cfg.Remote}
 	return j

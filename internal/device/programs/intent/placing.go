@@ -43,6 +43,7 @@ func (j *Judge) judgePlacing(p Process, source, heir tree.File, place *wire.Plac
 		}
 		program.Create(t)
 	}
+	redoes := replaces && j.redoes(author, heir, born.tick) && j.redoes(mover, heir, born.tick)
 	placed := j.TargetOf(source)
 	isKnown := born.author != nil || source.Saved == nil || source.Draft != nil || mover.Known(placed).Content == placed.Content
 	if !isKnown && settle.OfMove(source.Place, place) != settle.Backup && mover.PutBack(t) {
@@ -55,7 +56,7 @@ func (j *Judge) judgePlacing(p Process, source, heir tree.File, place *wire.Plac
 		return Placing{}
 	}
 	judged := Placing{Program: seen.Responsible(author, mover, t), settled: isKnown}
-	judged.Unread = replaces && placed.Theirs != t.Theirs && !mover.HasRead(t) && !j.birthOf(source).author.HasRead(t)
+	judged.Unread = replaces && !redoes && placed.Theirs != t.Theirs && !mover.HasRead(t) && !j.birthOf(source).author.HasRead(t)
 	// A file that is older than the program's last save here is no later version of that, so it may not replace it.
 	continues := isSave && (!j.isOrdinary(source) || judged.Program.KnewBefore(t, born.tick))
 	switch {

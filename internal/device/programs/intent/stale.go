@@ -56,12 +56,13 @@ func (j *Judge) judgeWriter(p Process, h *Handle, harm seen.Harm) bool {
 		if j.meetToChange(program, e); harm != seen.Append {
 			program.Create(j.TargetOf(e))
 		}
+		redoes := harm == seen.Replace && parent == nil && j.redoes(program, e, j.tick())
 		if t := program.AsKnown(j.TargetOf(e), j.formerPathsTo(e.Folder, n, e.Place, program)); program.Stale(t, harm) {
 			parent = j.continuation(e.Folder, program, t, harm, NoRevision)
 		} else if harm == seen.Replace && parent == nil && j.core.HasShownFallback(e.Key) { // It may be made from that.
 			parent = NoRevision
 		} else if harm != seen.Append {
-			if hasRead := isInformed || program.HasRead(t); w.isRedirection && p == w.lastWriter {
+			if hasRead := redoes || isInformed || program.HasRead(t); w.isRedirection && p == w.lastWriter {
 				w.Unread = w.Unread && !hasRead
 			} else {
 				w.Unread = w.Unread || !hasRead

@@ -17,8 +17,16 @@ import (
 // FileName is the file that holds the rules for its directory and all beneath it.
 const FileName = ".vouchignore"
 
-// LocksFileName is the file, at the root of a folder, that lists the names which take locks. No rule ignores either.
+// LocksFileName is the file, at the root of a folder, that lists the names which take locks. No rule ignores these.
 const LocksFileName = ".vouchlocks"
+
+// OutputsFileName is the file that lists the outputs in its directory and all beneath it.
+const OutputsFileName = ".vouchoutputs"
+
+// IsSettings reports any of those names.
+func IsSettings(name string) bool {
+	return name == FileName || name == LocksFileName || name == OutputsFileName
+}
 
 // MaxBytes is the size of the largest rules file.
 const MaxBytes = 256 << 10
@@ -52,6 +60,15 @@ func Parse(data []byte) (*Rules, error) { return parse(defaultRules, data) }
 
 // ParseNested is Parse for a subdirectory's file, which adds to the rules above it and so has no defaults.
 func ParseNested(data []byte) (*Rules, error) { return parse("", data) }
+
+// ParseOutputs is ParseNested for a list of outputs.
+func ParseOutputs(data []byte) (*Rules, error) {
+	text, err := Decode(OutputsFileName, data)
+	if err != nil {
+		return nil, err
+	}
+	return compile("", text), nil
+}
 
 func parse(first string, data []byte) (*Rules, error) {
 	text, err := Decode(FileName, data)
@@ -168,5 +185,5 @@ func (r *Rules) Match(path string, isDir bool) bool {
 	if r == nil {
 		r = defaults
 	}
-	return path != FileName && path != LocksFileName && r.matcher.MatchPath(path, isDir)
+	return !IsSettings(path) && r.matcher.MatchPath(path, isDir)
 }

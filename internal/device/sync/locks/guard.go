@@ -137,8 +137,8 @@ func (g *Guard) Refuse(f *tree.Folder, lock *wire.Lock) error {
 
 // CheckDeparture runs before an entry loses its name.
 func (g *Guard) CheckDeparture(e tree.File) error {
-	if e.Kind != wire.Kind_DIRECTORY {
-		return g.Refuse(e.Folder, g.Against(e))
+	if err := g.Refuse(e.Folder, g.Against(e)); err != nil || e.Kind != wire.Kind_DIRECTORY {
+		return err
 	}
 	for lock := range g.Table(e.Folder).In(func(directory uint64) bool { return g.core.Within(e.Folder.Key(directory), e.Key) }) {
 		if err := g.Refuse(e.Folder, lock); err != nil {
@@ -153,16 +153,16 @@ func (g *Guard) Subject(path string) (File, error) {
 	e, err := g.core.Find(path)
 	if cut := strings.LastIndexByte(path, '/'); errors.Is(err, syscall.ENOENT) && cut > 0 {
 		if directory, err := g.core.Find(path[:cut]); err == nil {
-			return File{Folder: directory.Folder.Id, Place: &wire.Place{Directory: directory.ID, Name: []byte(path[cut+1:])}}, nil
+			return File{Folder: directory.Folder.Id, ByName: true, Place: &wire.Place{Directory: directory.ID, Name: []byte(path[cut+1:])}}, nil
 		}
 	}
 	switch {
-	case errors.Is(err, syscall.EISDIR), err == nil && e.Kind == wire.Kind_DIRECTORY:
-		return File{}, errors.New("it is a directory, and only files have locks")
+	case errors.Is(err, syscall.EISDIR), err == nil && e.IsRoot():
+		return File{}, errors.New("a whole folder cannot be locked: name something in it")
 	case err != nil:
 		return File{}, err
 	}
-	return File{Folder: e.Folder.Id, ID: e.ID, Place: e.Place}, nil
+	return File{Folder: e.Folder.Id, ID: e.ID, Place: e.Place, ByName: e.Kind == wire.Kind_DIRECTORY}, nil
 }
 
 // List returns every folder's locks as this device last heard of them, and what a person should know about those. The core is not locked.

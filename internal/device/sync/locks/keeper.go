@@ -41,6 +41,7 @@ type Files interface {
 type File struct {
 	Folder, ID uint64
 	Place      *wire.Place
+	ByName     bool // It is a directory, or absent.
 }
 
 // Standing is how a file stands on this device.
@@ -148,7 +149,11 @@ func (k *Keeper) take(ctx context.Context, f File, automatic bool) (*wire.LockRe
 	var reply *wire.LockReply
 	for ; reply == nil || reply.Outdated; known = reply.News.GetSummary().GetVersion() {
 		var err error
-		if reply, err = k.servers.Lock(ctx, &wire.LockRequest{Folder: f.Folder, File: f.ID, Automatic: automatic, After: new(known)}); err != nil {
+		request := &wire.LockRequest{Folder: f.Folder, File: f.ID, Automatic: automatic, After: new(known)}
+		if f.ByName {
+			request.Place = f.Place
+		}
+		if reply, err = k.servers.Lock(ctx, request); err != nil {
 			return nil, err
 		}
 	}
@@ -189,6 +194,9 @@ func (k *Keeper) releaseIf(ctx context.Context, f File, may func(Standing) bool)
 
 // Take locks a file until Release, and returns once its newest revision is here, so that the device may go offline.
 func (k *Keeper) Take(ctx context.Context, f File) error {
+	if f.ID == 0 {
+		f.ID = wire.NameID(f.Place)
+	}
 	end, err := k.turn(ctx, subject{f.Folder, f.ID})
 	if err != nil {
 		return err
@@ -199,7 +207,7 @@ func (k *Keeper) Take(ctx context.Context, f File) error {
 	if k.noteTake(f, before, err); err != nil {
 		return err
 	}
-	if err := k.awaitHead(ctx, f.Folder, taken, true); err != nil {
+	if err := k.awaitHead(ctx, f.Folder, taken, !f.ByName); err != nil {
 		return fmt.Errorf("it is locked, but its newest revision is not here yet: %w", err)
 	}
 	if s := k.files.Standing(f); s.Behind && k.mine(s.Lock) {

@@ -73,7 +73,7 @@ func (k *Keeper) noteEnded(folder uint64, lock *wire.Lock, changes []Change) {
 	delete(k.leaving, subject{folder, lock.Id})
 	moved := func(c Change) bool { return k.mine(c.After) && (c.After.Id == lock.Id || c.After.File == lock.File) }
 	if !released && !slices.ContainsFunc(changes, moved) {
-		k.lost = append(k.lost[max(0, len(k.lost)+1-maxLost):], File{folder, lock.File, lock.Place})
+		k.lost = append(k.lost[max(0, len(k.lost)+1-maxLost):], File{Folder: folder, ID: lock.File, Place: lock.Place})
 	}
 }
 
@@ -246,7 +246,7 @@ func (k *Keeper) releaseIdle(ctx context.Context, folder uint64, idleSince map[u
 	var releases errgroup.Group
 	releases.SetLimit(parallelReleases)
 	for _, lock := range automatic {
-		f := File{folder, lock.File, lock.Place}
+		f := File{Folder: folder, ID: lock.File, Place: lock.Place}
 		if !k.files.Standing(f).idle() {
 			continue
 		}
