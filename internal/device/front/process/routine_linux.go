@@ -11,9 +11,9 @@ import (
 const (
 	// routineCalls is how many must follow one another, each within routineGap.
 	routineCalls = 16
-	routineGap   = 5 * time.Millisecond
-	// routineLasts is how long one look serves.
-	routineLasts = 2 * time.Millisecond
+	routineGap   = 20 * time.Millisecond
+	// routineLasts is how long one look serves: long enough for several writers to take turns.
+	routineLasts = 10 * time.Millisecond
 )
 
 // routine is what a process was like throughout its last run of calls.
