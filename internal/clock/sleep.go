@@ -17,3 +17,15 @@ func Sleep(ctx context.Context, d time.Duration) bool {
 		return false
 	}
 }
+
+// longestDoze bounds the harm of a change that nothing announces.
+const longestDoze = 10 * time.Second
+
+// Doze waits for news, for a poller that has found nothing to do. Each wake-up of an idle process costs Go about eight of its threads'.
+func Doze(ctx context.Context, news <-chan struct{}) {
+	select {
+	case <-news:
+	case <-time.After(longestDoze):
+	case <-ctx.Done():
+	}
+}

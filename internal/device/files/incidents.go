@@ -35,3 +35,9 @@ func (c *Core) Incidents() (incidents []*wire.Incident) {
 
 // ForgetIncidents follows their report. One that is reported twice counts once.
 func (c *Core) ForgetIncidents(reported []*wire.Incident) { inChunks(c, reported, c.incidents.Forget) }
+
+// NextChange returns a channel that closes when there may be news of incidents or of held files.
+func (c *Core) NextChange() (changed <-chan struct{}) {
+	c.locked(func() { changed = c.nextChange() })
+	return changed
+}

@@ -31,6 +31,7 @@ const (
 // Files is where they are held.
 type Files interface {
 	Held() *wire.HeldFiles
+	NextChange() <-chan struct{}
 	DecideHeld(*wire.HeldFile) error
 	Unsent(ctx context.Context, path string) (int, error)
 }
@@ -66,8 +67,20 @@ func New(files Files, servers Servers, log *slog.Logger) *Teller {
 // Run tells of each change until ctx ends.
 func (t *Teller) Run(ctx context.Context) {
 	for listing := time.Duration(0); clock.Sleep(ctx, max(lookEvery, restFactor*listing)); {
-		listing = t.tell(ctx, true)
+		changed := t.files.NextChange()
+		if listing = t.tell(ctx, true); t.hasNothingToTell(ctx) {
+			clock.Doze(ctx, changed)
+		}
 	}
+}
+
+// hasNothingToTell holds once the servers know that no file is held, so that they can have no order either.
+func (t *Teller) hasNothingToTell(ctx context.Context) bool {
+	if t.turn.Acquire(ctx, 1) != nil {
+		return false
+	}
+	defer t.turn.Release(1)
+	return t.told != nil && t.told.Count == 0 && t.repeat.IsZero()
 }
 
 // Tell brings the servers up to date, if they can be reached.

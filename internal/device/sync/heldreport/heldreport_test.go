@@ -25,14 +25,18 @@ type world struct {
 	teller               *Teller
 	more                 uint32 // Files that it only counts.
 	padding              int
+	looks                int
+	news                 chan struct{}
 }
 
 func (w *world) Held() *wire.HeldFiles {
-	if !w.held {
+	if w.looks++; !w.held {
 		return &wire.HeldFiles{}
 	}
 	return &wire.HeldFiles{Count: 1 + w.more, Files: []*wire.HeldFile{{Path: []byte("f/frame" + strings.Repeat("s", w.padding)), Version: 1}}}
 }
+
+func (w *world) NextChange() <-chan struct{} { return w.news }
 
 func (w *world) DecideHeld(*wire.HeldFile) error {
 	if !w.held {
@@ -145,5 +149,20 @@ func TestALongListThatKeepsChangingIsPacedButAWaitAndAnOrderAreNot(t *testing.T)
 		w.order()
 		pass(time.Second)
 		require.Equal(t, 1, w.accepts)
+	})
+}
+
+func TestADeviceThatHoldsNothingSleepsUntilItChanges(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := &world{stored: &wire.HeldFiles{}, news: make(chan struct{})}
+		go New(w, w, slog.New(slog.DiscardHandler)).Run(t.Context())
+		time.Sleep(time.Minute)
+		synctest.Wait()
+		require.LessOrEqual(t, w.looks, 6)
+		w.held = true
+		close(w.news)
+		time.Sleep(lookEvery)
+		synctest.Wait()
+		require.EqualValues(t, 1, w.stored.Count)
 	})
 }

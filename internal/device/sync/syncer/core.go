@@ -50,4 +50,5 @@ type Reporter interface {
 	AwaitShown(context.Context, *wire.AwaitRequest) (*wire.AwaitReply, error)
 	Incidents() []*wire.Incident
 	ForgetIncidents([]*wire.Incident)
+	NextChange() <-chan struct{}
 }

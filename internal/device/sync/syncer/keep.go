@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"vouch/internal/clock"
 	"vouch/internal/device/rules/outbox"
 	"vouch/internal/wire"
 )
@@ -57,6 +58,10 @@ func (s *Sender) keepUploads(ctx context.Context, uncommitted func() []outbox.Un
 		}
 		if err := keeping.Wait(); err != nil {
 			s.log.Debug("cannot have uploaded blocks kept", "error", err)
+		}
+		if len(waited) == 0 {
+			clock.Doze(ctx, s.offered)
+			tick.Reset(soonestKeep)
 		}
 	}
 }

@@ -38,11 +38,12 @@ func (s *Syncer) awaitShown(ctx context.Context, request *wire.AwaitRequest) (*w
 // reportDamage tells the administrators what the device found on itself.
 func (s *Syncer) reportDamage(ctx context.Context) {
 	for clock.Sleep(ctx, time.Second) {
-		if !s.link.Status().Connected {
+		changed, incidents := s.reporter.NextChange(), s.reporter.Incidents()
+		if len(incidents) == 0 {
+			clock.Doze(ctx, changed)
+		} else if !s.link.Status().Connected {
 			continue
-		}
-		incidents := s.reporter.Incidents()
-		if err := s.link.Report(ctx, incidents); err == nil {
+		} else if err := s.link.Report(ctx, incidents); err == nil {
 			s.reporter.ForgetIncidents(incidents)
 		} else if ctx.Err() == nil {
 			s.cfg.Logger.Warn("cannot report damage", "incidents", len(incidents), "error", err)

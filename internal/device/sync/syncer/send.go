@@ -9,6 +9,7 @@ import (
 
 	"vouch/internal/blockcodec"
 	"vouch/internal/clock"
+	"vouch/internal/device/rules/outbox"
 	"vouch/internal/link"
 	"vouch/internal/rpc"
 	"vouch/internal/stack"
@@ -37,11 +38,12 @@ type Sender struct {
 	sending  claims
 	uploaded atomic.Int64
 	problems problems
+	offered  outbox.Signal // Raised with each upload.
 }
 
 // NewSender returns one that does nothing until Run or Commit.
 func NewSender(gateway Gateway, log *slog.Logger) *Sender {
-	return &Sender{gateway: gateway, log: log, slots: newSlots(), problems: problems{log: log, failures: map[task]failure{}}}
+	return &Sender{gateway: gateway, log: log, slots: newSlots(), offered: outbox.NewSignal(), problems: problems{log: log, failures: map[task]failure{}}}
 }
 
 // Run sends what source offers. It returns once ctx has ended, and all that it took is finished.

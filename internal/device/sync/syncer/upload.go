@@ -27,6 +27,7 @@ func (s *Sender) sendUploads(run *session, source Source) {
 		if err != nil {
 			return
 		}
+		s.offered.Raise()
 		run.workers.Go(func() {
 			var err error
 			_ = s.problems.attempt(run.ctx, task{upload.Folder, uploading}, func(ctx context.Context) error {
