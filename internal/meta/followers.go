@@ -2,6 +2,8 @@ package meta
 
 import (
 	"context"
+	"maps"
+	"slices"
 	"time"
 
 	"vouch/internal/rpc"
@@ -19,33 +21,39 @@ type follower struct {
 	folders   map[uint64]struct{}
 	told      time.Time
 	ended     chan error
+	due       []*wire.FolderCommit // Within one push.
 }
 
-func (f *follower) choose(added, removed []uint64) {
+// selections lists each folder's followers, so that a commit costs one lookup however many gateways there are.
+type selections map[uint64][]*follower
+
+func (all selections) choose(f *follower, added, removed []uint64) {
 	for _, folder := range added {
-		f.folders[folder] = struct{}{}
+		if _, selected := f.folders[folder]; !selected {
+			f.folders[folder], all[folder] = struct{}{}, append(all[folder], f)
+		}
 	}
 	for _, folder := range removed {
 		delete(f.folders, folder)
-	}
-}
-
-// appendWanted appends the commits that the follower has selected.
-func (f *follower) appendWanted(wanted, commits []*wire.FolderCommit) []*wire.FolderCommit {
-	for _, commit := range commits {
-		if _, selected := f.folders[commit.Folder]; selected || f.selection == 0 {
-			wanted = append(wanted, commit)
+		if all[folder] = slices.DeleteFunc(all[folder], func(other *follower) bool { return other == f }); len(all[folder]) == 0 {
+			delete(all, folder)
 		}
 	}
-	return wanted
 }
 
 // push gives each follower the commits that it wants. With none it is a heartbeat. A follower
 // that cannot take its event is dropped, since events are never skipped. The caller holds the lock, and owes a flush.
 func (m *shardMachine) push(commits []*wire.FolderCommit) {
 	now, event := time.Now(), &wire.ShardEvent{Shard: m.id, Epoch: m.epoch}
+	for _, commit := range commits {
+		for _, f := range m.selections[commit.Folder] {
+			f.due = append(f.due, commit)
+		}
+	}
 	for conn, f := range m.followers {
-		event.Commits = f.appendWanted(event.Commits[:0], commits)
+		if event.Commits, f.due = f.due, nil; f.selection == 0 {
+			event.Commits = commits
+		}
 		// Others' commits also prove a quorum, so a busy shard whose heartbeats are late is not taken for a dead one.
 		if len(event.Commits) == 0 && len(commits) > 0 && now.Sub(f.told) < 2*heartbeatInterval {
 			continue
@@ -66,6 +74,7 @@ func (m *shardMachine) drop(conn *rpc.Conn, why error) {
 	if f := m.followers[conn]; f != nil {
 		f.ended <- why
 		delete(m.followers, conn)
+		m.selections.choose(f, nil, slices.Collect(maps.Keys(f.folders)))
 	}
 }
 
@@ -95,8 +104,7 @@ func (s *Server) follow(ctx context.Context, conn *rpc.Conn, request *wire.Follo
 		return nil, rpc.Errorf(rpc.NotLeader, "%s does not host shard %d", s.cfg.Name, request.Shard)
 	}
 	f := &follower{selection: request.Selection, folders: make(map[uint64]struct{}, len(request.Folders)), ended: make(chan error, 1)}
-	f.choose(request.Folders, nil)
-	if err := m.addFollower(conn, f); err != nil {
+	if err := m.addFollower(conn, f, request.Folders); err != nil {
 		return nil, err
 	}
 	select {
@@ -107,12 +115,12 @@ func (s *Server) follow(ctx context.Context, conn *rpc.Conn, request *wire.Follo
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if m.followers[conn] == f {
-		delete(m.followers, conn)
+		m.drop(conn, nil)
 	}
 	return nil, ctx.Err()
 }
 
-func (m *shardMachine) addFollower(conn *rpc.Conn, f *follower) error {
+func (m *shardMachine) addFollower(conn *rpc.Conn, f *follower, folders []uint64) error {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if m.resign == nil {
@@ -127,6 +135,7 @@ func (m *shardMachine) addFollower(conn *rpc.Conn, f *follower) error {
 		return err
 	}
 	m.followers[conn] = f
+	m.selections.choose(f, folders, nil)
 	return nil
 }
 
@@ -135,7 +144,7 @@ func (s *Server) changeSelection(_ context.Context, conn *rpc.Conn, request *wir
 		m.mu.Lock()
 		defer m.mu.Unlock()
 		if f := m.followers[conn]; f != nil && f.selection == request.Selection {
-			f.choose(request.Added, request.Removed)
+			m.selections.choose(f, request.Added, request.Removed)
 		}
 	}
 	return &wire.Empty{}, nil

@@ -21,15 +21,16 @@ type shardMachine struct {
 	runner *folder.Runner
 	reign  reign
 
-	mu        sync.Mutex
-	epoch     uint64
-	format    uint32 // The newest that has been applied.
-	applied   uint64 // A position in the log that every view shows.
-	running   runningClock
-	resign    context.CancelFunc // Set while this server leads.
-	term      context.Context    // Ended by that.
-	followers map[*rpc.Conn]*follower
-	uncounted []*wire.FolderCommit
+	mu         sync.Mutex
+	epoch      uint64
+	format     uint32 // The newest that has been applied.
+	applied    uint64 // A position in the log that every view shows.
+	running    runningClock
+	resign     context.CancelFunc // Set while this server leads.
+	term       context.Context    // Ended by that.
+	followers  map[*rpc.Conn]*follower
+	selections selections
+	uncounted  []*wire.FolderCommit
 
 	recent recentActivity
 }
@@ -39,7 +40,7 @@ func (s *Server) openShard(id uint32, r kv.Reader) (replica.Machine, error) {
 	if err != nil {
 		return nil, err
 	}
-	m := &shardMachine{server: s, id: id, runner: folder.NewRunner(), epoch: state.Epoch, format: state.Format, followers: map[*rpc.Conn]*follower{}}
+	m := &shardMachine{server: s, id: id, runner: folder.NewRunner(), epoch: state.Epoch, format: state.Format, followers: map[*rpc.Conn]*follower{}, selections: selections{}}
 	m.running.follow(state.RunningNs, s.cfg.Clock)
 	m.reign.renew()
 	m.recent.sinceNs = s.now().UnixNano()
