@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"vouch/internal/clock"
+	"vouch/internal/gather"
 	"vouch/internal/rpc"
 	"vouch/internal/wire"
 )
@@ -49,6 +50,7 @@ func (m *moment) within(span time.Duration) bool {
 type group struct {
 	id       uint32
 	batcher  batcher
+	heads    *gather.Line[[]uint64, heads]
 	follower atomic.Pointer[follower]
 	seen     atomic.Pointer[wire.HistoryMark]
 	asking   sync.Map // The addresses that have yet to say who leads.
@@ -73,7 +75,7 @@ func (c *Client) group(id uint32) *group {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.groups[id] == nil {
-		c.groups[id] = &group{id: id, route: newRoute(""), batcher: newBatcher()}
+		c.groups[id] = &group{id: id, route: newRoute(""), batcher: newBatcher(), heads: c.newHeadsLine(id)}
 	}
 	return c.groups[id]
 }

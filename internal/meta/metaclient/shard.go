@@ -2,45 +2,10 @@ package metaclient
 
 import (
 	"context"
-	"sync"
-
-	"golang.org/x/sync/errgroup"
 
 	"vouch/internal/rpc"
 	"vouch/internal/wire"
 )
-
-// Heads returns, for each folder, a position that covers every commit
-// acknowledged before the call. The folders may be in different shards.
-func (c *Client) Heads(ctx context.Context, request *wire.HeadsRequest) (*wire.HeadsReply, error) {
-	positions := map[uint32][]int{}
-	for i, folder := range request.Folders {
-		positions[wire.ShardOf(folder)] = append(positions[wire.ShardOf(folder)], i)
-	}
-	var mu sync.Mutex
-	all := &wire.HeadsReply{Heads: make([]*wire.Cursor, len(request.Folders))}
-	calls, ctx := errgroup.WithContext(ctx)
-	for shard, wanted := range positions {
-		calls.Go(func() error {
-			var part wire.HeadsRequest
-			for _, i := range wanted {
-				part.Folders = append(part.Folders, request.Folders[i])
-			}
-			reply, err := call(ctx, c, shard, quick, wire.MetaHeads, &part)
-			mu.Lock()
-			defer mu.Unlock()
-			for n, head := range reply.GetHeads() {
-				all.Heads[wanted[n]] = head
-				all.NoteLocks(part.Folders[n], reply.Locks[part.Folders[n]])
-			}
-			return err
-		})
-	}
-	if err := calls.Wait(); err != nil {
-		return nil, err
-	}
-	return all, nil
-}
 
 // Log reads a folder's log after a cursor.
 func (c *Client) Log(ctx context.Context, request *wire.LogRequest) (*wire.LogReply, error) {
