@@ -1,6 +1,7 @@
 package blocks
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"sync"
@@ -8,13 +9,16 @@ import (
 
 	"vouch/internal/blocks/pack"
 	"vouch/internal/identity"
+	"vouch/internal/rpc"
 	"vouch/internal/wire"
 )
 
 const (
-	// fetchesAtOnce bounds the memory that repair takes, and its share of the disk.
-	fetchesAtOnce = 16
-	supplyTime    = 10 * time.Second
+	// fetchBytes at once bound the memory that repair takes. Small blocks come many to an fsync, or each few would wait for one.
+	fetchBytes, leastFetch = 16 * wire.BlockSize, 128 << 10
+	// leastUpkeep is what any block costs the saves that it gives way to.
+	leastUpkeep = 64 << 10
+	supplyTime  = 10 * time.Second
 )
 
 // errAbandoned ends a pull whose caller has left. Those who shared it try again.
@@ -27,6 +31,9 @@ func (s *Server) fetch(ctx context.Context, current *session, request *wire.Prob
 	keys, err := parseProbe(request)
 	if err != nil {
 		return nil, err
+	}
+	if request.Lengths != nil && len(request.Lengths) != len(keys) {
+		return nil, rpc.Errorf(rpc.Invalid, "%d lengths for %d keys", len(request.Lengths), len(keys))
 	}
 	ctx, release := current.bind(ctx)
 	defer release()
@@ -43,10 +50,10 @@ func (s *Server) fetch(ctx context.Context, current *session, request *wire.Prob
 		defer cancel()
 	}
 	job := &fetching{Server: s, store: current.store, spare: request.Spare}
-	lost, unreached := job.pull(ctx, turns, wanted)
+	lost, unreached := job.pull(ctx, turns, wanted, request.Lengths)
 	if lost = s.referenced(ctx, lost); len(lost) > 0 {
 		s.askDevices(ctx, lost)
-		job.pull(ctx, ctx, lost)
+		job.pull(ctx, ctx, lost, nil)
 	}
 	reply, err := current.repairer.Answer(keys, request.Stamps, request.Depth)
 	for i, state := range reply.States {
@@ -67,7 +74,7 @@ type fetching struct {
 }
 
 // pull returns the blocks for which no server gave a good copy, and how many had yet to get their turn when turns ended.
-func (f *fetching) pull(ctx, turns context.Context, wanted []pack.Block) (lost []pack.Block, unreached int) {
+func (f *fetching) pull(ctx, turns context.Context, wanted []pack.Block, lengths []uint32) (lost []pack.Block, unreached int) {
 	var mu sync.Mutex
 	var pulls sync.WaitGroup
 	for i, block := range wanted {
@@ -79,22 +86,31 @@ func (f *fetching) pull(ctx, turns context.Context, wanted []pack.Block) (lost [
 			f.refused.Store(block.Key, nil)
 			continue
 		}
-		if ctx.Err() != nil || !f.throttle.Begin(turns, !f.spare || mends) {
+		size := wire.BlockSize
+		if block.Spare = f.spare && !mends; lengths != nil {
+			size = int(min(cmp.Or(lengths[i], wire.BlockSize), wire.BlockSize))
+		}
+		if ctx.Err() != nil || !f.throttle.Begin(turns, size, !block.Spare) {
 			unreached = len(wanted) - i
 			break
 		}
-		f.fetchSlots <- struct{}{}
+		room := int64(max(size, leastFetch))
+		if f.fetchRoom.Acquire(ctx, room) != nil {
+			f.throttle.End(size, 0)
+			unreached = len(wanted) - i
+			break
+		}
 		pulls.Go(func() {
 			bytes, err := 0, errAbandoned
-			defer func() { <-f.fetchSlots; f.throttle.End(bytes) }()
+			defer func() { f.fetchRoom.Release(room); f.throttle.End(size, bytes) }()
 			for errors.Is(err, errAbandoned) && ctx.Err() == nil {
 				_, err, _ = f.fetches.Do(string(block.Key.Append(nil)), func() (_ any, err error) {
 					bytes, err = f.pullOne(ctx, block)
 					return nil, err
 				})
 			}
-			if f.spare && !mends {
-				f.upkeep.After(ctx, bytes)
+			if block.Spare && bytes > 0 {
+				f.upkeep.After(ctx, max(bytes, leastUpkeep))
 			}
 			if err != nil && ctx.Err() == nil {
 				mu.Lock()

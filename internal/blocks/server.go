@@ -51,7 +51,7 @@ type Server struct {
 	collected   collected
 	complaints  rate.Sometimes
 	fetches     singleflight.Group
-	fetchSlots  chan struct{}
+	fetchRoom   *semaphore.Weighted
 	keepers     *keeper.Service
 	recalls     singleflight.Group
 	recallSlots *semaphore.Weighted
@@ -102,7 +102,7 @@ func open(cfg Config, meta metadata) (*Server, error) {
 		}
 		cfg.FS = dir
 	}
-	s := &Server{cfg: cfg, meta: meta, fetchSlots: make(chan struct{}, fetchesAtOnce), complaints: rate.Sometimes{Interval: 10 * time.Second}}
+	s := &Server{cfg: cfg, meta: meta, fetchRoom: semaphore.NewWeighted(fetchBytes), complaints: rate.Sometimes{Interval: 10 * time.Second}}
 	s.throttle, s.upkeep = throttle.New(cfg.RepairRate), yield.New()
 	s.peers = blockclient.New(blockclient.Config{Dialer: cfg.Dialer, Map: meta.Map})
 	s.keepers, s.recallSlots = s.newKeepers(), semaphore.NewWeighted(recallsAtOnce)

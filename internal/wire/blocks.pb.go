@@ -367,6 +367,7 @@ type ProbeRequest struct {
 	Keep          bool                   `protobuf:"varint,10,opt,name=keep,proto3" json:"keep,omitempty"`                   // Each copy's grace starts again.
 	Spare         bool                   `protobuf:"varint,11,opt,name=spare,proto3" json:"spare,omitempty"`                 // In a fetch: each block is safe without this copy, so it gets none of the reserve.
 	WaitNs        int64                  `protobuf:"varint,12,opt,name=wait_ns,json=waitNs,proto3" json:"wait_ns,omitempty"` // In a fetch: how long to wait for the limit on repair's bandwidth. Zero is as long as it takes.
+	Lengths       []uint32               `protobuf:"varint,40,rep,packed,name=lengths,proto3" json:"lengths,omitempty"`      // In a fetch: none, or about how long each block is as stored. Zero is unknown.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -441,6 +442,13 @@ func (x *ProbeRequest) GetWaitNs() int64 {
 		return x.WaitNs
 	}
 	return 0
+}
+
+func (x *ProbeRequest) GetLengths() []uint32 {
+	if x != nil {
+		return x.Lengths
+	}
+	return nil
 }
 
 type ProbeReply struct {
@@ -1322,7 +1330,7 @@ const file_blocks_proto_rawDesc = "" +
 	"\x05large\x18\x02 \x01(\bR\x05large\x12\x1e\n" +
 	"\n" +
 	"compressed\x18\x03 \x01(\bR\n" +
-	"compressed\"\xda\x01\n" +
+	"compressed\"\xf4\x01\n" +
 	"\fProbeRequest\x12\x12\n" +
 	"\x04keys\x18\x01 \x01(\fR\x04keys\x12\x16\n" +
 	"\x06stamps\x18\x02 \x03(\x04R\x06stamps\x12/\n" +
@@ -1330,7 +1338,8 @@ const file_blocks_proto_rawDesc = "" +
 	"\x04keep\x18\n" +
 	" \x01(\bR\x04keep\x12\x14\n" +
 	"\x05spare\x18\v \x01(\bR\x05spare\x12\x17\n" +
-	"\await_ns\x18\f \x01(\x03R\x06waitNs\"*\n" +
+	"\await_ns\x18\f \x01(\x03R\x06waitNs\x12\x18\n" +
+	"\alengths\x18( \x03(\rR\alengths\"*\n" +
 	"\x05Depth\x12\t\n" +
 	"\x05INDEX\x10\x00\x12\n" +
 	"\n" +

@@ -69,6 +69,7 @@ type record struct {
 	// replayed records may come in any order, so a stamp can precede its block.
 	replayed bool
 	unread   bool // Its data needed checking, and the disk would not read it.
+	spare    bool // As in Block.
 	// isNew says that the block had no entry when Store.changes stood at changes.
 	isNew   bool
 	changes uint64

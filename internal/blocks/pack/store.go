@@ -71,6 +71,8 @@ type Block struct {
 	Data  []byte
 	// Compressed says that Data is zstd. The hash is still that of the plain bytes.
 	Compressed bool
+	// Spare says that nobody waits for it, so it keeps out of the fsyncs of small saves.
+	Spare bool
 }
 
 // Put returns once the blocks and their stamps are durable. The state of each
@@ -130,7 +132,7 @@ func (s *Store) changesTo(key wire.BlockKey) *atomic.Uint64 {
 }
 
 func dataRecord(b Block) record {
-	r := record{header: header{kind: kindData, key: b.Key, stamp: b.Stamp, length: uint32(len(b.Data))}, data: b.Data}
+	r := record{header: header{kind: kindData, key: b.Key, stamp: b.Stamp, length: uint32(len(b.Data))}, data: b.Data, spare: b.Spare}
 	if b.Compressed {
 		r.kind = kindCompressed
 	}

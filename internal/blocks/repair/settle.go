@@ -259,7 +259,7 @@ func (r round) ask(ctx context.Context, questions errands, call probeCall, form 
 				b := left[count]
 				request.Keys, request.Stamps = b.key.Append(request.Keys), append(request.Stamps, b.Stamp)
 				if readsData {
-					bytes += cmp.Or(b.Length, wire.BlockSize)
+					request.Lengths, bytes = append(request.Lengths, uint32(b.Length)), bytes+cmp.Or(b.Length, wire.BlockSize)
 				}
 			}
 			reply, err := r.callPromptly(ctx, call, server, request, bytes)

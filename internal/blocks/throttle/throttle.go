@@ -1,13 +1,11 @@
-// Package throttle limits the bytes that a block server fetches for repair. A block's size is known only
-// once it has arrived, so each fetch pays for the largest, and gets the change back.
+// Package throttle limits the bytes that a block server fetches for repair. Each fetch pays
+// for the most that its block is thought to be, and settles the difference once that has arrived.
 package throttle
 
 import (
 	"context"
 	"sync"
 	"time"
-
-	"vouch/internal/wire"
 )
 
 // How far ahead of the rate a fetch may begin. Urgent ones may go further, so the others wait while there are any.
@@ -30,13 +28,13 @@ func (t *Throttle) cost(bytes int) time.Duration {
 }
 
 // Begin waits for a fetch's turn, and reports false if it would have to outwait ctx. Otherwise call End.
-func (t *Throttle) Begin(ctx context.Context, urgent bool) bool {
+func (t *Throttle) Begin(ctx context.Context, bytes int, urgent bool) bool {
 	lead := spareLead
 	if urgent {
 		lead = urgentLead
 	}
 	for {
-		wait, refunded := t.pay(lead)
+		wait, refunded := t.pay(bytes, lead)
 		if wait <= 0 {
 			return true
 		}
@@ -50,22 +48,22 @@ func (t *Throttle) Begin(ctx context.Context, urgent bool) bool {
 }
 
 // pay charges for a block, unless that has to wait.
-func (t *Throttle) pay(lead time.Duration) (wait time.Duration, refunded <-chan struct{}) {
+func (t *Throttle) pay(bytes int, lead time.Duration) (wait time.Duration, refunded <-chan struct{}) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	now := time.Now()
 	ahead := max(t.paidTill.Sub(now), 0)
 	if ahead <= lead {
-		t.paidTill = now.Add(ahead + t.cost(wire.BlockSize))
+		t.paidTill = now.Add(ahead + t.cost(bytes))
 	}
 	return ahead - lead, t.refunded
 }
 
-// End says how many bytes a fetch took.
-func (t *Throttle) End(bytes int) {
+// End says how many bytes a fetch paid for, and how many it took.
+func (t *Throttle) End(paid, bytes int) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	t.paidTill = t.paidTill.Add(t.cost(bytes) - t.cost(wire.BlockSize))
+	t.paidTill = t.paidTill.Add(t.cost(bytes) - t.cost(paid))
 	close(t.refunded)
 	t.refunded = make(chan struct{})
 }

@@ -23,9 +23,9 @@ func fetchFor(t *testing.T, rate int64, size int, urgencies ...bool) (rates []fl
 		var fetchers sync.WaitGroup
 		for i := range 4 * len(urgencies) {
 			fetchers.Go(func() {
-				for kind := i % len(urgencies); ctx.Err() == nil && throttle.Begin(ctx, urgencies[kind]); got[kind].Add(int64(size)) {
+				for kind := i % len(urgencies); ctx.Err() == nil && throttle.Begin(ctx, wire.BlockSize, urgencies[kind]); got[kind].Add(int64(size)) {
 					time.Sleep(10 * time.Millisecond)
-					throttle.End(size)
+					throttle.End(wire.BlockSize, size)
 				}
 			})
 		}
