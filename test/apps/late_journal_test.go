@@ -2,6 +2,7 @@ package apps
 
 import (
 	"maps"
+	"os"
 	"path/filepath"
 	"testing"
 
@@ -70,4 +71,19 @@ func TestADiscardedDatabaseIsRestoredWithItsJournal(t *testing.T) {
 		bed.Sync()
 		require.Equal(t, "ok kept", sql(t, b, "rows "+name), name)
 	}
+}
+
+func TestADatabaseInMidTransactionIsHeldFromAContainersOwnDisk(t *testing.T) {
+	need(t, "sqlite3", "unshare")
+	if os.Geteuid() != 0 {
+		t.Skip("mounting a disk takes root")
+	}
+	bed, a, b := pair(t)
+	sql(t, a, `fill $OUTSIDE/db delete; mkdir $OUTSIDE/own; cp $OUTSIDE/db $OUTSIDE/whole; crash $OUTSIDE/db
+		for name in whole db; do
+			unshare --mount sh -c 'mount -t tmpfs own $OUTSIDE/own; cp $OUTSIDE/$0* $OUTSIDE/own; exec cp $OUTSIDE/own/$0 .' $name
+		done`)
+	bed.Sync()
+	require.Len(t, contents(t, b), 1)
+	require.Equal(t, 1, a.Status().Held)
 }

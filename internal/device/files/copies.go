@@ -38,8 +38,10 @@ func (c *Core) lookBesideSource(p Process, n *node, header []byte) {
 	}
 	watch := c.cfg.Processes.Watch(p)
 	defer watch.Close()
-	w, sources := n.work, watch.Sources()
+	w := n.work
+	sources, done := watch.Sources()
 	go func() {
+		defer done()
 		if slices.ContainsFunc(sources, func(s finished.Source) bool { return database.IsCopiedInTransaction(header, s) }) {
 			c.locked(func() { c.requireJournal(n, w) })
 		}

@@ -22,9 +22,9 @@ func TestAContainersFileIsFoundAmongTheClientsMounts(t *testing.T) {
 		{mountinfo.Info{ID: 9, Minor: 1, Root: "/jail", Mountpoint: "/"}, "/a/db", "/jail/a/db"},
 		{mountinfo.Info{ID: 9, Minor: 2, Root: "/home/ana", Mountpoint: "/data"}, "/data/db", "/srv/ana/db"},
 		{mountinfo.Info{ID: 9, Minor: 2, Root: "/home/books", Mountpoint: "/db"}, "/db-journal", "/srv/books-journal"},
-		{mountinfo.Info{ID: 9, Minor: 2, Root: "/other", Mountpoint: "/data"}, "/data/db", ""},
+		{mountinfo.Info{ID: 9, Minor: 2, Root: "/other", Mountpoint: "/data"}, "/data/db", "ROOT/data/db"},
 		{mountinfo.Info{ID: 9, Minor: 3, Root: "/", Mountpoint: "/data", FSType: "fuse.vouch"}, "/data/db", ""},
 	} {
-		require.Equal(t, c.want, ownPath(ours, []*mountinfo.Info{&c.mount}, c.mount.ID, c.name), c.mount)
+		require.Equal(t, c.want, ownPath(ours, []*mountinfo.Info{&c.mount}, c.mount.ID, c.name, "ROOT"), c.mount)
 	}
 }

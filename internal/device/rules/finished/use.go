@@ -37,8 +37,8 @@ type Watch interface {
 	EndingForks() map[ID]Status
 	// Written is how many bytes its first thread has written anywhere, or zero if that is hidden.
 	Written() uint64
-	// Sources lists the files that it has open on other disks.
-	Sources() []Source
+	// Sources lists the files that it has open on other disks. They can be read until done is called.
+	Sources() (_ []Source, done func())
 	Close()
 }
 
@@ -93,7 +93,7 @@ func (Steady) EndingForks() map[ID]Status { return nil }
 func (Steady) Written() uint64 { return 0 }
 
 // Sources implements Watch.
-func (Steady) Sources() []Source { return nil }
+func (Steady) Sources() ([]Source, func()) { return nil, func() {} }
 
 // Close implements Watch.
 func (Steady) Close() {}

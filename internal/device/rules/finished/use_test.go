@@ -49,10 +49,10 @@ func (w watch) Close()                  { w.watching-- }
 
 const inode = 7
 
-func (w watch) Origins() []ID              { return w.origins }
-func (w watch) Sources() []Source          { return nil }
-func (w watch) Written() uint64            { return w.said }
-func (w watch) EndingForks() map[ID]Status { return w.forks }
+func (w watch) Origins() []ID               { return w.origins }
+func (w watch) Sources() ([]Source, func()) { return nil, func() {} }
+func (w watch) Written() uint64             { return w.said }
+func (w watch) EndingForks() map[ID]Status  { return w.forks }
 
 func (w watch) ErrorsGoTo() (uint64, bool) {
 	if w.looks++; w.logging {
