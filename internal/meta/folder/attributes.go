@@ -98,3 +98,7 @@ func xattrsByName(attributes *wire.Attributes) map[string]*wire.Xattr {
 	}
 	return byName
 }
+
+func withMtime(a *wire.Attributes, timeNs int64) *wire.Attributes {
+	return &wire.Attributes{Mode: a.GetMode(), MtimeNs: timeNs, Xattrs: a.GetXattrs()}
+}

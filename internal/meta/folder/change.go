@@ -1,6 +1,7 @@
 package folder
 
 import (
+	"bytes"
 	"vouch/internal/meta/folder/undo"
 	"vouch/internal/wire"
 )
@@ -81,6 +82,9 @@ func changeTo(now *wire.Revision, result undo.Result, bulk int) *change {
 			c.to = nameOf(want.Place)
 		}
 		c.set(newContent, !undo.SameContent(now, want))
+		if !c.has(newContent|isDeleted) && now.Kind == wire.Kind_FILE && !bytes.Equal(now.ContentId, want.ContentId) { // It has held something else since, so its old time would mislead.
+			want.Attributes.MtimeNs, result.Origin.Mtime = now.Attributes.GetMtimeNs(), now.Seq
+		}
 		c.set(newAttributes, !undo.SameAttributes(now, want))
 	}
 	if !result.Origin.EqualVT(c.origin()) {

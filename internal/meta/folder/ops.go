@@ -147,6 +147,9 @@ func (w *writer) write(op *wire.Op, s subject) (*wire.Memo, error) {
 		w.op.Doubt = doubt.With(op.Doubt, crowdedOut)
 	}
 	switch putsBack := w.format >= formats.PutBack && op.Origin.GetContent() != 0; {
+	case putsBack && !holds(s.head, op) && op.Kind == wire.Kind_FILE && w.format >= formats.RewindTimes: // Or what was built from the undone content would pass for newer.
+		next.Attributes = withMtime(next.Attributes, w.timeNs)
+		return w.add(s.head, next), nil
 	case !holds(s.head, op) || putsBack:
 	case op.Moved && w.format >= formats.MovedMarks: // It may now be the only copy, so it beats a deletion as a merge does.
 		_, before := w.node(s.file)

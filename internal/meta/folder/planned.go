@@ -52,7 +52,7 @@ func (w *writer) overtaken(op *wire.Op, s subject) *wire.Memo {
 	case !w.planned(op):
 		return nil
 	case s.head == nil || op.Verb == wire.Op_CREATE && s.alive() || op.Verb != wire.Op_CREATE && !bytes.Equal(s.head.Id, op.Parent):
-		if alreadySo(op, s) {
+		if w.alreadySo(op, s) {
 			return w.unchanged(s, wire.Outcome_MERGED, wire.AlreadySo)
 		}
 		return w.unchanged(s, wire.Outcome_DROPPED, "")
@@ -62,10 +62,14 @@ func (w *writer) overtaken(op *wire.Op, s subject) *wire.Memo {
 	return nil
 }
 
-func alreadySo(op *wire.Op, s subject) bool {
+func (w *writer) alreadySo(op *wire.Op, s subject) bool {
 	if op.Verb == wire.Op_DELETE || !s.alive() {
 		return op.Verb == wire.Op_DELETE && !s.alive()
 	}
+	attributes := op.Attributes
+	if op.Verb == wire.Op_WRITE && w.format >= formats.RewindTimes {
+		attributes = withMtime(attributes, s.head.Attributes.GetMtimeNs())
+	}
 	return s.head.Place.EqualVT(op.Place) && (op.Verb != wire.Op_WRITE || holds(s.head, op)) &&
-		(isDirectory(s.head) && op.Verb == wire.Op_CREATE || op.Verb == wire.Op_MOVE || undo.SameAttributes(s.head, &wire.Revision{Attributes: op.Attributes}))
+		(isDirectory(s.head) && op.Verb == wire.Op_CREATE || op.Verb == wire.Op_MOVE || undo.SameAttributes(s.head, &wire.Revision{Attributes: attributes}))
 }

@@ -157,3 +157,23 @@ func TestRestoringATreeTellsOfflineDeletionsApart(t *testing.T) {
 	w.rewind(&wire.RewindRequest{Path: []byte("d")})
 	require.Equal(t, map[string]string{"d": "/", "d/a": "a", "d/b": "b"}, w.tree())
 }
+
+func TestARewoundFileIsNewerThanWhatItReplaces(t *testing.T) {
+	w := newWorld(t)
+	at := func(op *wire.Op, mtimeNs int64) *wire.Op {
+		op.Attributes = &wire.Attributes{Mode: 0o644, MtimeNs: mtimeNs}
+		return op
+	}
+	for _, name := range []string{"edited", "touched", "deleted"} {
+		w.apply(at(w.create(w.place(name), name), 1))
+	}
+	before := w.mark()
+	w.apply(at(w.write(w.at("edited"), "bad"), 2))
+	w.apply(at(w.on(w.at("touched"), wire.Op_SET_ATTRIBUTES), 2))
+	w.remove("deleted")
+	w.undo("", before)
+	require.Equal(t, w.at("edited").TimeNs, w.at("edited").Attributes.MtimeNs)
+	require.EqualValues(t, 1, w.at("touched").Attributes.MtimeNs)
+	require.EqualValues(t, 1, w.at("deleted").Attributes.MtimeNs)
+	require.Empty(t, w.undo("", before), "a second rewind has nothing to do")
+}

@@ -61,11 +61,13 @@ const (
 	RoomForSaves  = 7 // Uploads that no save names leave room for one that fits.
 	CrowdedXattrs = 7 // Extended attributes that cannot be merged mark their revision.
 
-	Departures = 8 // The names that files have left are listed.
-	Vault      = 8 // Blocks are queued for a vault, and located in it.
-	NameLocks  = 8 // A directory or an absent name can be locked.
-	Outputs    = 8 // An output is as if its device had written it, and no part of a mass change.
-	DoubtLists = 8 // A folder lists its doubted files.
+	Departures  = 8 // The names that files have left are listed.
+	Vault       = 8 // Blocks are queued for a vault, and located in it.
+	NameLocks   = 8 // A directory or an absent name can be locked.
+	Outputs     = 8 // An output is as if its device had written it, and no part of a mass change.
+	DoubtLists  = 8 // A folder lists its doubted files.
+	Approvals   = 8 // A brake remembers its last approval through later stops.
+	RewindTimes = 8 // A file whose content a rewind replaces gets the time of that.
 )
 
 // The control group's rules.

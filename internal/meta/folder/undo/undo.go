@@ -134,7 +134,7 @@ func (s state) result() Result {
 	}
 	return Result{
 		Want: &wire.Revision{
-			File: r.File, Kind: r.Kind, Content: r.Content, Device: r.Device, TimeNs: r.SaveTimeNs(), Place: s[place].from.Place,
+			File: r.File, Kind: r.Kind, Content: r.Content, ContentId: r.ContentId, Device: r.Device, TimeNs: r.SaveTimeNs(), Place: s[place].from.Place,
 			Attributes: &wire.Attributes{
 				Mode: s[mode].from.Attributes.GetMode(), MtimeNs: s[mtime].from.Attributes.GetMtimeNs(), Xattrs: s[xattrs].from.Attributes.GetXattrs(),
 			},
