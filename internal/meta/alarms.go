@@ -58,6 +58,9 @@ func (m *shardMachine) count(tally *activity.Tally, commits ...*wire.FolderCommi
 			if rest, err := folder.WithoutFinishing(r, commit); err == nil {
 				commits[i] = rest
 			}
+			if rest, err := folder.WithoutKept(r, commits[i]); err == nil {
+				commits[i] = rest
+			}
 		}
 		return none, nil
 	})
@@ -124,7 +127,7 @@ func (s *Server) recallActivity(ctx context.Context) {
 func (m *shardMachine) recall(ctx context.Context, id, head uint64) (*activity.Tally, error) {
 	const page = 1024
 	var tally activity.Tally
-	commit := &wire.FolderCommit{Folder: id} // It is judged as a whole, as it was when it applied.
+	commit := &wire.FolderCommit{Folder: id}
 	for after, since := uint64(0), countedSince(m.server.now()); ; {
 		began := time.Now()
 		entries, err := view(m.server, m.id, func(r kv.Reader) ([]*wire.LogEntry, error) {

@@ -9,7 +9,7 @@ import (
 	"vouch/internal/wire"
 )
 
-func TestARecountJudgesACommitAsAWhole(t *testing.T) {
+func TestARecountLeavesOutOnlyWhatIsKeptElsewhere(t *testing.T) {
 	inCluster(t, 1, func(t *testing.T, c *cluster) {
 		id := c.newFolder("shared")
 		c.eventually(func() bool { return c.shardLeader().server.CommandFormat(1) == formats.Shard }, "the newest format")
@@ -30,6 +30,6 @@ func TestARecountJudgesACommitAsAWhole(t *testing.T) {
 			counted, _ = c.admin.Activity(c.ctx, &wire.ActivityRequest{})
 			return len(counted.GetDevices()) > 0 && counted.SinceNs == 0
 		}, "the recount")
-		require.EqualValues(t, 1, counted.Devices[0].Changed)
+		require.EqualValues(t, 2, counted.Devices[0].Changed)
 	})
 }

@@ -150,17 +150,18 @@ type Brake struct {
 	LastNs int64                  `protobuf:"varint,5,opt,name=last_ns,json=lastNs,proto3" json:"last_ns,omitempty"` // When something last counted.
 	Recent []uint32               `protobuf:"fixed32,6,rep,packed,name=recent,proto3" json:"recent,omitempty"`       // The last files that counted, so that none counts twice.
 	// These cover the latest run of harm, which a long pause ends. Times are of saves.
-	Destroyed     uint32 `protobuf:"varint,7,opt,name=destroyed,proto3" json:"destroyed,omitempty"` // Files that got through, and are not scrambled.
-	Scrambled     uint32 `protobuf:"varint,8,opt,name=scrambled,proto3" json:"scrambled,omitempty"`
-	BeganNs       int64  `protobuf:"varint,9,opt,name=began_ns,json=beganNs,proto3" json:"began_ns,omitempty"`
-	FirstNs       int64  `protobuf:"varint,10,opt,name=first_ns,json=firstNs,proto3" json:"first_ns,omitempty"` // When the earliest run began that has not drained away.
-	Noise         uint32 `protobuf:"varint,11,opt,name=noise,proto3" json:"noise,omitempty"`                    // New files of noise, each of which may stand for one that is deleted.
-	NoiseNs       int64  `protobuf:"varint,12,opt,name=noise_ns,json=noiseNs,proto3" json:"noise_ns,omitempty"`
-	StateNs       int64  `protobuf:"varint,13,opt,name=state_ns,json=stateNs,proto3" json:"state_ns,omitempty"`                   // When it was stopped or decided on, or an approval was last used.
-	ForScrambling bool   `protobuf:"varint,14,opt,name=for_scrambling,json=forScrambling,proto3" json:"for_scrambling,omitempty"` // That is most of what stopped it.
-	Cleared       bool   `protobuf:"varint,15,opt,name=cleared,proto3" json:"cleared,omitempty"`                                  // An administrator has seen the stop, so it is no alarm while the device is away.
-	ApprovedNs    *int64 `protobuf:"fixed64,16,opt,name=approved_ns,json=approvedNs,proto3,oneof" json:"approved_ns,omitempty"`   // What the device had saved by then, on its own clock, does not count.
-	LatestNs      int64  `protobuf:"varint,18,opt,name=latest_ns,json=latestNs,proto3" json:"latest_ns,omitempty"`                // When the latest run's last harm was saved.
+	Destroyed       uint32 `protobuf:"varint,7,opt,name=destroyed,proto3" json:"destroyed,omitempty"` // Files that got through, and are not scrambled.
+	Scrambled       uint32 `protobuf:"varint,8,opt,name=scrambled,proto3" json:"scrambled,omitempty"`
+	BeganNs         int64  `protobuf:"varint,9,opt,name=began_ns,json=beganNs,proto3" json:"began_ns,omitempty"`
+	FirstNs         int64  `protobuf:"varint,10,opt,name=first_ns,json=firstNs,proto3" json:"first_ns,omitempty"` // When the earliest run began that has not drained away.
+	Noise           uint32 `protobuf:"varint,11,opt,name=noise,proto3" json:"noise,omitempty"`                    // New files of noise, each of which may stand for one that is deleted.
+	NoiseNs         int64  `protobuf:"varint,12,opt,name=noise_ns,json=noiseNs,proto3" json:"noise_ns,omitempty"`
+	StateNs         int64  `protobuf:"varint,13,opt,name=state_ns,json=stateNs,proto3" json:"state_ns,omitempty"`                           // When it was stopped or decided on, or an approval was last used.
+	ForScrambling   bool   `protobuf:"varint,14,opt,name=for_scrambling,json=forScrambling,proto3" json:"for_scrambling,omitempty"`         // That is most of what stopped it.
+	Cleared         bool   `protobuf:"varint,15,opt,name=cleared,proto3" json:"cleared,omitempty"`                                          // An administrator has seen the stop, so it is no alarm while the device is away.
+	ApprovedNs      *int64 `protobuf:"fixed64,16,opt,name=approved_ns,json=approvedNs,proto3,oneof" json:"approved_ns,omitempty"`           // What the device had saved by then, on its own clock, does not count.
+	ApprovedUntilNs int64  `protobuf:"varint,50,opt,name=approved_until_ns,json=approvedUntilNs,proto3" json:"approved_until_ns,omitempty"` // When it last used an administrator's approval of an earlier stop.
+	LatestNs        int64  `protobuf:"varint,18,opt,name=latest_ns,json=latestNs,proto3" json:"latest_ns,omitempty"`                        // When the latest run's last harm was saved.
 	// What got through in the earlier runs that have not drained away.
 	EarlierDestroyed uint32     `protobuf:"varint,19,opt,name=earlier_destroyed,json=earlierDestroyed,proto3" json:"earlier_destroyed,omitempty"`
 	EarlierScrambled uint32     `protobuf:"varint,20,opt,name=earlier_scrambled,json=earlierScrambled,proto3" json:"earlier_scrambled,omitempty"`
@@ -314,6 +315,13 @@ func (x *Brake) GetCleared() bool {
 func (x *Brake) GetApprovedNs() int64 {
 	if x != nil && x.ApprovedNs != nil {
 		return *x.ApprovedNs
+	}
+	return 0
+}
+
+func (x *Brake) GetApprovedUntilNs() int64 {
+	if x != nil {
+		return x.ApprovedUntilNs
 	}
 	return 0
 }
@@ -968,7 +976,7 @@ var File_brake_proto protoreflect.FileDescriptor
 
 const file_brake_proto_rawDesc = "" +
 	"\n" +
-	"\vbrake.proto\x12\x05vouch\"\x97\a\n" +
+	"\vbrake.proto\x12\x05vouch\"\xc3\a\n" +
 	"\x05Brake\x12\x16\n" +
 	"\x06folder\x18\x01 \x01(\x04R\x06folder\x12\x16\n" +
 	"\x06device\x18\x02 \x01(\tR\x06device\x12(\n" +
@@ -987,7 +995,8 @@ const file_brake_proto_rawDesc = "" +
 	"\x0efor_scrambling\x18\x0e \x01(\bR\rforScrambling\x12\x18\n" +
 	"\acleared\x18\x0f \x01(\bR\acleared\x12$\n" +
 	"\vapproved_ns\x18\x10 \x01(\x10H\x00R\n" +
-	"approvedNs\x88\x01\x01\x12\x1b\n" +
+	"approvedNs\x88\x01\x01\x12*\n" +
+	"\x11approved_until_ns\x182 \x01(\x03R\x0fapprovedUntilNs\x12\x1b\n" +
 	"\tlatest_ns\x18\x12 \x01(\x03R\blatestNs\x12+\n" +
 	"\x11earlier_destroyed\x18\x13 \x01(\rR\x10earlierDestroyed\x12+\n" +
 	"\x11earlier_scrambled\x18\x14 \x01(\rR\x10earlierScrambled\x12)\n" +

@@ -40,6 +40,7 @@ func (m *Brake) CloneVT() *Brake {
 	r.StateNs = m.StateNs
 	r.ForScrambling = m.ForScrambling
 	r.Cleared = m.Cleared
+	r.ApprovedUntilNs = m.ApprovedUntilNs
 	r.LatestNs = m.LatestNs
 	r.EarlierDestroyed = m.EarlierDestroyed
 	r.EarlierScrambled = m.EarlierScrambled
@@ -380,6 +381,9 @@ func (this *Brake) EqualVT(that *Brake) bool {
 	if this.ShutOut != that.ShutOut {
 		return false
 	}
+	if this.ApprovedUntilNs != that.ApprovedUntilNs {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -706,6 +710,13 @@ func (m *Brake) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ApprovedUntilNs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ApprovedUntilNs))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x90
 	}
 	if m.ShutOut {
 		i--
@@ -1508,6 +1519,9 @@ func (m *Brake) SizeVT() (n int) {
 	}
 	if m.ShutOut {
 		n += 3
+	}
+	if m.ApprovedUntilNs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ApprovedUntilNs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2330,6 +2344,25 @@ func (m *Brake) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.ShutOut = bool(v != 0)
+		case 50:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ApprovedUntilNs", wireType)
+			}
+			m.ApprovedUntilNs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ApprovedUntilNs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4185,6 +4218,25 @@ func (m *Brake) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.ShutOut = bool(v != 0)
+		case 50:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ApprovedUntilNs", wireType)
+			}
+			m.ApprovedUntilNs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ApprovedUntilNs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -57,6 +57,9 @@ func (w *writer) applyBrake(commit *wire.ShardCommit, reply *wire.ShardCommitRep
 		}
 	}
 	if b != before {
+		if w.format >= formats.Approvals {
+			b.ApprovedUntilNs = approvedUntil(before)
+		}
 		if saveBrake(w.tx, w.folder, before, b); b.State == wire.Brake_STOPPED {
 			w.noteDamage(b)
 		}
@@ -289,6 +292,7 @@ func (w *writer) describe(entry *wire.LogEntry, previous *wire.Revision) *wire.L
 // saveBrake keeps the folder's list of devices, and the shard's of stops, in step with a brake.
 func saveBrake(tx kv.Tx, state *wire.FolderState, before, b *wire.Brake) {
 	v := view{tx, b.Folder}
+	b.ApprovedUntilNs = max(b.ApprovedUntilNs, before.ApprovedUntilNs)
 	if kv.Save(tx, v.brakeKey(b.Device), b); b.State == before.State {
 		return
 	}

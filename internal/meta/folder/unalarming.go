@@ -46,8 +46,12 @@ func (v view) finishes(r *wire.Revision) bool {
 // ApprovedUntil returns when a device last sent changes that an administrator had approved, or zero.
 func ApprovedUntil(r kv.Reader, folder uint64, device string) (timeNs int64, err error) {
 	defer kv.Catch(&err)
-	if b := (view{r, folder}).brake(device); b.ByAdministrator && !brake.Stopped(b) {
-		timeNs = b.StateNs
+	return approvedUntil(view{r, folder}.brake(device)), nil
+}
+
+func approvedUntil(b *wire.Brake) (timeNs int64) {
+	if b.ByAdministrator && !brake.Stopped(b) {
+		return b.StateNs
 	}
-	return timeNs, nil
+	return b.ApprovedUntilNs
 }

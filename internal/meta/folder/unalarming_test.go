@@ -1,6 +1,7 @@
 package folder
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -56,4 +57,24 @@ func TestReplacingAnUnpackersPlaceholderIsNoChange(t *testing.T) {
 		require.NoError(t, err)
 		require.Len(t, rest.Revisions, want)
 	}
+}
+
+func TestAnApprovalIsRememberedThroughALaterStop(t *testing.T) {
+	w := brakeWorld(t)
+	deletions := w.deletions()
+	require.Equal(t, wire.Braked, w.sending(w.now, deletions...))
+	w.decide(&wire.BrakeRequest{Verb: wire.BrakeRequest_APPROVE})
+	require.Empty(t, w.sending(w.now.Add(-time.Second), deletions...))
+	approved := w.now.UnixNano()
+	w.now = w.now.Add(time.Minute)
+	var more []*wire.Op
+	for i := range brakeFiles {
+		w.looking("dev1", textLook, w.create(w.place(fmt.Sprint("g", i)), "old"))
+		more = append(more, w.on(w.at(fmt.Sprint("g", i)), wire.Op_DELETE))
+	}
+	require.Equal(t, wire.Braked, w.sending(w.now, more...))
+	w.decide(&wire.BrakeRequest{Verb: wire.BrakeRequest_DISCARDED})
+	until, err := ApprovedUntil(w.View(), testFolder, "dev2")
+	require.NoError(t, err)
+	require.InDelta(t, approved, until, float64(time.Second))
 }
