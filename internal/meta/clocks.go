@@ -3,7 +3,6 @@ package meta
 import (
 	"context"
 	"slices"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -94,7 +93,8 @@ func beyondTolerance(d time.Duration) time.Duration {
 type checkedClock struct {
 	last     atomic.Pointer[clockCheck]
 	checking clock.Mutex
-	first    sync.Once
+	first    clock.Mutex // Held for the first check, which waits on the network.
+	begun    atomic.Bool
 }
 
 // now is the time for people to read: this server's, unless the others outvote it. A clock that has been set is checked first.
@@ -113,7 +113,14 @@ func (s *Server) now() time.Time {
 
 // commitTime is now, for a server that may have started with a wrong clock.
 func (s *Server) commitTime() time.Time {
-	s.clock.first.Do(func() { s.checkClock(context.Background()) })
+	if !s.clock.begun.Load() {
+		s.clock.first.Lock()
+		defer s.clock.first.Unlock()
+		if !s.clock.begun.Load() {
+			s.checkClock(context.Background())
+			s.clock.begun.Store(true)
+		}
+	}
 	return s.now()
 }
 
