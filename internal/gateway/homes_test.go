@@ -182,9 +182,9 @@ func TestFoldersLeaveAFailedHomeAndMissNothing(t *testing.T) {
 					require.NoError(t, saves.Wait())
 					require.NoError(t, m.saveEverywhere(1, 10).Wait())
 					m.requireAllHeard()
-					reasons, moves := map[string][]string{"stopped": {"closed"}, "silent": {"silent"}, "cut off from the servers": {"sent_away", "calls_failed"}}[name], 0
+					reason, moves := map[string]string{"stopped": "closed", "silent": "silent", "cut off from the servers": "sent_away"}[name], 0
 					for _, g := range m.gateways {
-						moves += g.count("moves_total", reasons...)
+						moves += g.count("moves_total", reason)
 					}
 					require.True(t, moves > 0 || name == "drained", "the reason is counted")
 					if name == "drained" {
@@ -278,25 +278,6 @@ func TestHarmOutlastsAChangeOfTheMainConnection(t *testing.T) {
 		m.eventually(func() bool { return m.gateways[1].count("devices")+m.gateways[2].count("devices") == len(m.devices) })
 		require.NoError(t, sick.commitIn(m.folders[0].Id, sick.create(nil))) // Its reply comes after the welcome.
 		require.Equal(t, wire.Braked, wire.DeferralIn(sick.commitIn(m.folders[2].Id, second...)).GetReason())
-	})
-}
-
-func TestADeviceWithoutExtraConnectionsIsSentToAHome(t *testing.T) {
-	rpctest.Simulate(t, func(t *testing.T) {
-		m := startTeam(t, 2)
-		dialer := m.enrol("old", wire.Permission_NONE)
-		m.change(&wire.Change{Memberships: []*wire.Membership{{Folder: m.folders[1].Name, Device: "old", Permission: wire.Permission_READ}}})
-		var mux rpc.Mux
-		advice := make(chan string, 1)
-		wire.DeviceWelcome.Handle(&mux, func(*rpc.Conn, *wire.Welcome) {})
-		wire.DeviceHomes.Handle(&mux, func(*rpc.Conn, *wire.Homes) { t.Error("it would not know this message") })
-		wire.DeviceMove.Handle(&mux, func(_ *rpc.Conn, move *wire.MoveAdvice) { advice <- move.CloneVT().Address })
-		conn, err := dialer.Dial(m.ctx, m.gateways[0].address, identity.Gateway, &mux)
-		require.NoError(t, err)
-		defer conn.Close()
-		require.NoError(t, try(m.cluster, conn, wire.GatewayHello, nil))
-		m.eventually(func() bool { return len(advice) > 0 })
-		require.Equal(t, m.gateways[1].address, <-advice)
 	})
 }
 

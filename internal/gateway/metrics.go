@@ -55,7 +55,7 @@ func newMetrics(s *Server) *metrics {
 	gauge("undelivered_bytes", "Updates and small blocks on their way to devices.", func() int { return s.load.deliveries.State().Held })
 	with.NewGaugeFunc(prometheus.GaugeOpts(opts("lag_seconds", "How long work has been waiting because the gateway is past its capacity.")), func() float64 { return time.Duration(s.load.lag.Load()).Seconds() })
 	gauge("stale_groups", "Metadata groups whose leader has gone silent.", func() int { _, stale := s.freshness(); return len(stale) })
-	gauge("homes", "Gateways that serve as homes, as this one last heard.", func() int { return len(s.planning.table.Load().GetGateways()) })
+	gauge("homes", "Gateways that serve as homes, as this one last heard.", func() int { return len(s.planning.Table().GetGateways()) })
 	with.NewGaugeFunc(prometheus.GaugeOpts(opts("lease_age_seconds", "Since the control group last vouched for permissions. The lease ends at 4.5.")), func() float64 { return min(s.roster.confirmed.age(), time.Hour).Seconds() })
 	m := &metrics{
 		moves:           counters("moves_total", "Subscriptions that devices brought here, by why they left their last connection.", "reason"),

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"vouch/internal/gateway/twins"
 	"vouch/internal/rpc"
 	"vouch/internal/wire"
 )
@@ -15,33 +16,19 @@ import (
 // one author, with one set of locks. So one instance of a device is connected at a time: the first, while it answers.
 // A machine that is moved or restored finds none, and needs no help.
 
-const (
-	twinPatience = time.Second
-	twinRetry    = 2 * time.Second
-)
+const twinRetry = 2 * time.Second
 
-// refuseTwin asks every gateway. Of two instances that come at once each finds the other, and both try again.
+// refuseTwin looks everywhere. Of two instances that come at once each finds the other, and both try again.
 func (s *Server) refuseTwin(ctx context.Context, c *session, hello *wire.HelloRequest) error {
 	if c.instance.Store(hello.Instance); hello.Instance == 0 || hello.Extra {
 		return nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, twinPatience+twinPatience/2)
-	defer cancel()
-	request, others := &wire.TwinRequest{Device: c.device.peer.Name, Key: c.device.peer.Key, Instance: hello.Instance}, s.neighbours.answering()
-	replies := make(chan *wire.TwinReply, len(others))
-	for _, other := range others {
-		go func() {
-			reply, _ := wire.GatewayTwin.Do(ctx, other, request) // One that cannot say must not keep the device out.
-			replies <- reply
-		}()
-	}
-	reply, _ := s.findTwin(ctx, nil, request)
-	address := reply.Address
-	for range others {
-		address = cmp.Or(address, (<-replies).GetAddress())
-	}
+	request := &wire.TwinRequest{Device: c.device.peer.Name, Key: c.device.peer.Key, Instance: hello.Instance}
+	elsewhere, unasked := s.twins.Find(ctx, request)
+	here, _ := s.findTwin(ctx, nil, request)
+	address := cmp.Or(here.Address, elsewhere)
 	if address == "" {
-		return nil
+		return unasked
 	}
 	c.instance.Store(0)
 	s.metrics.refused("twin")
@@ -51,19 +38,34 @@ func (s *Server) refuseTwin(ctx context.Context, c *session, hello *wire.HelloRe
 	return err
 }
 
-// findTwin hangs up on any other instance that does not answer, so that it has to ask in its turn.
-func (s *Server) findTwin(ctx context.Context, _ *rpc.Conn, request *wire.TwinRequest) (*wire.TwinReply, error) {
-	var twins []*session
+// rivals returns the connections of a name's other instances. The caller holds r.mu.
+func (r *roster) rivals(device string, instance uint64) (rivals []*session) {
+	for _, d := range r.devices[device] {
+		rivals = append(rivals, d.sessions...)
+	}
+	return slices.DeleteFunc(rivals, func(c *session) bool { return c.instance.Load() == 0 || c.instance.Load() == instance })
+}
+
+func (s *Server) listRivals(_ context.Context, _ *rpc.Conn, instances *wire.Instances) (*wire.Rivals, error) {
 	s.roster.mu.Lock()
-	for _, d := range s.roster.devices[request.Device] {
-		if bytes.Equal(d.peer.Key, request.Key) {
-			twins = slices.DeleteFunc(slices.Clone(d.sessions), func(c *session) bool { return c.instance.Load() == 0 || c.instance.Load() == request.Instance })
+	defer s.roster.mu.Unlock()
+	found := &wire.Rivals{}
+	for i, one := range instances.All {
+		if len(s.roster.rivals(one.Device, one.Instance)) > 0 {
+			found.Places = append(found.Places, uint32(i))
 		}
 	}
+	return found, nil
+}
+
+// findTwin hangs up on any other instance that does not answer, so that it has to ask in its turn.
+func (s *Server) findTwin(ctx context.Context, _ *rpc.Conn, request *wire.TwinRequest) (*wire.TwinReply, error) {
+	s.roster.mu.Lock()
+	rivals := slices.DeleteFunc(s.roster.rivals(request.Device, request.Instance), func(c *session) bool { return !bytes.Equal(c.device.peer.Key, request.Key) })
 	s.roster.mu.Unlock()
-	patience, cancel := context.WithTimeout(ctx, twinPatience)
+	patience, cancel := context.WithTimeout(ctx, twins.Patience)
 	defer cancel()
-	for _, c := range twins {
+	for _, c := range rivals {
 		if _, err := wire.DeviceTakePadding.Do(patience, c.conn, &wire.Block{}); err == nil {
 			return &wire.TwinReply{Address: c.conn.RemoteAddr().String()}, nil
 		} else if ctx.Err() == nil {

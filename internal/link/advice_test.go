@@ -18,7 +18,7 @@ import (
 )
 
 // advise connects a device to a gateway that sends it on to another, which greets it with hello.
-func advise(t *testing.T, named bool, hello func(*rpc.Conn)) (client *link.Client, first, second string) {
+func advise(t *testing.T, hello func(*rpc.Conn)) (client *link.Client, first, second string) {
 	trust := rpctest.NewTrust(t)
 	serve := func(hello func(*rpc.Conn)) string {
 		var mux rpc.Mux
@@ -31,13 +31,9 @@ func advise(t *testing.T, named bool, hello func(*rpc.Conn)) (client *link.Clien
 		return listener.Addr().String()
 	}
 	second = serve(hello)
-	advice := &wire.MoveAdvice{}
-	if named {
-		advice.Address = second
-	}
 	first = serve(func(conn *rpc.Conn) {
 		_ = wire.DeviceWelcome.Send(conn, &wire.Welcome{Gateways: []string{second}})
-		_ = wire.DeviceMove.Send(conn, advice)
+		_ = wire.DeviceMove.Send(conn, &wire.MoveAdvice{})
 	})
 	client = link.New(link.Config{Gateways: []string{first}, Dialer: trust.Dialer(identity.Device, "d"), Logger: slog.New(slog.DiscardHandler)})
 	var running sync.WaitGroup
@@ -48,7 +44,7 @@ func advise(t *testing.T, named bool, hello func(*rpc.Conn)) (client *link.Clien
 
 func TestADeviceLeavesAFailingGatewayForOneThatIsSlowToGreet(t *testing.T) {
 	rpctest.Simulate(t, func(t *testing.T) {
-		client, _, second := advise(t, false, func(*rpc.Conn) { time.Sleep(2 * time.Second) })
+		client, _, second := advise(t, func(*rpc.Conn) { time.Sleep(2 * time.Second) })
 		require.Eventually(t, func() bool { return client.Status().Gateway == second }, 30*time.Second, 10*time.Millisecond)
 	})
 }
@@ -56,7 +52,7 @@ func TestADeviceLeavesAFailingGatewayForOneThatIsSlowToGreet(t *testing.T) {
 func TestADeviceDoesNotLeaveForAGatewayThatSaysItIsFailing(t *testing.T) {
 	rpctest.Simulate(t, func(t *testing.T) {
 		var declined atomic.Bool
-		client, first, _ := advise(t, true, func(conn *rpc.Conn) {
+		client, first, _ := advise(t, func(conn *rpc.Conn) {
 			_ = wire.DeviceMove.Send(conn, &wire.MoveAdvice{})
 			context.AfterFunc(conn.Context(), func() { declined.Store(true) })
 		})

@@ -112,12 +112,25 @@ func (p *bulkPool) busy() bool {
 func (p *bulkPool) closeIfIdle() {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if p.busy() {
-		return
+	if !p.busy() {
+		p.drop()
 	}
-	p.stop()
-	closeLanes(p.lanes)
-	p.lanes = nil
+}
+
+// close fails the transfers that are under way.
+func (p *bulkPool) close() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.drop()
+}
+
+// drop needs p.mu.
+func (p *bulkPool) drop() {
+	if p.lanes != nil {
+		p.stop()
+		closeLanes(p.lanes)
+		p.lanes = nil
+	}
 }
 
 func closeLanes(lanes []lane) {

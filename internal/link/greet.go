@@ -139,7 +139,7 @@ func (c *Client) open(ctx context.Context, dialer rpc.Dialer, address string, ex
 	if err != nil {
 		return nil, err
 	}
-	n := &connection{Conn: conn, client: c, address: address, since: time.Now(), doubted: make(chan reason, 1), replaceable: make(chan struct{}, 1)}
+	n := &connection{Conn: conn, client: c, address: address, since: time.Now(), doubted: make(chan wire.Left, 1), replaceable: make(chan struct{}, 1)}
 	n.extra.Store(extra)
 	n.narrow.Store(c.narrowness.on.Load())
 	conn.Session.Store(n)

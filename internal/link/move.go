@@ -10,24 +10,19 @@ import (
 )
 
 const (
-	// settleTime is how long a device stays put after trying to move, unless staying achieves nothing.
+	// settleTime is how long a device waits after trying to move, before it moves for balance or looks at a silence again.
 	settleTime = 2 * time.Second
 
 	slowCommit   = 500 * time.Millisecond
 	paceInterval = 5 * time.Second
 )
 
-// reason is why a device thinks of leaving its gateway.
-type reason struct {
-	address string // A gateway that may do better, or "" for any.
-	failing bool   // This one says that it cannot serve the device.
-	clogged bool   // Only a new connection will do, to this gateway if to no other.
-}
-
 // advised stays with a gateway that serves nobody. That would have sent the device away by now if another did better.
 func (n *connection) advised(advice *wire.MoveAdvice) {
 	if advice.Unserved == "" {
-		n.consider(reason{address: advice.Address, failing: advice.Address == ""})
+		if advice.Address == "" { // An earlier release names one for balance alone.
+			n.consider(wire.Left_SENT_AWAY)
+		}
 		return
 	}
 	n.client.mu.Lock()
@@ -43,7 +38,7 @@ func (n *connection) setUnserved(why error) {
 	}
 }
 
-func (n *connection) doubt() { n.consider(reason{}) }
+func (n *connection) doubt() { n.consider(wire.Left_SILENT) }
 
 func (n *connection) whyLeft() wire.Left {
 	if fault := n.fault.Load(); fault != nil {
@@ -54,22 +49,9 @@ func (n *connection) whyLeft() wire.Left {
 	return wire.Left_REHOMED
 }
 
-func (why reason) left(silent bool) wire.Left {
-	switch {
-	case why.clogged:
-		return wire.Left_CLOGGED
-	case why.failing:
-		return wire.Left_SENT_AWAY
-	case why.address != "":
-		return wire.Left_REHOMED
-	case silent:
-		return wire.Left_SILENT
-	}
-	return wire.Left_CALLS_FAILED
-}
-
-func (n *connection) consider(why reason) {
-	n.fault.Store(new(why.left(n.Silent())))
+// consider takes one of the three faults of an open connection: it is silent, it is clogged, or its gateway says to leave.
+func (n *connection) consider(why wire.Left) {
+	n.fault.Store(&why)
 	if n.extra.Load() {
 		go n.client.doubtExtra(n)
 		return
@@ -110,9 +92,10 @@ func (c *Client) stay(ctx context.Context, n *connection) *connection {
 				n.doubt()
 			}
 		case why := <-n.doubted:
-			if spare := c.promote(!why.clogged); spare != nil {
+			n.fault.Store(&why)
+			if spare := c.promote(why != wire.Left_CLOGGED); spare != nil {
 				n = spare
-			} else if settled == nil || why.failing || why.clogged || n.Silent() { // Any other cause that still holds will be heard of again.
+			} else {
 				n = c.move(ctx, n, why)
 				n.fault.Store(nil)
 				settled = time.After(settleTime)
@@ -123,12 +106,11 @@ func (c *Client) stay(ctx context.Context, n *connection) *connection {
 
 // move leaves n only once another gateway has accepted the device. If n was
 // merely slow and speaks again it is kept, with the requests in flight on it.
-func (c *Client) move(ctx context.Context, n *connection, why reason) *connection {
-	addresses, silent := []string{why.address}, n.Silent()
-	if why.address == "" || silent {
-		addresses = c.gatewaysExcept(n.address)
-	}
-	if why.clogged {
+func (c *Client) move(ctx context.Context, n *connection, why wire.Left) *connection {
+	addresses, silent := c.gatewaysExcept(n), n.Silent()
+	if why == wire.Left_SILENT && !silent {
+		return n
+	} else if why == wire.Left_CLOGGED { // Only a new connection will do, to this gateway if to no other.
 		addresses = append(addresses, n.address)
 	}
 	ctx, cancel := context.WithTimeout(ctx, greetTimeout+max(c.untilHandshake(), 0))
@@ -150,7 +132,7 @@ func (c *Client) move(ctx context.Context, n *connection, why reason) *connectio
 		better.Close()
 		return n
 	}
-	if why.clogged {
+	if why == wire.Left_CLOGGED {
 		defer n.Close() // Which drops what is queued.
 	}
 	c.adopt(better, n)

@@ -81,7 +81,7 @@ func (n *connection) clogged() {
 	if !n.client.narrowness.on.Swap(true) {
 		n.client.cfg.Logger.Info("updates are waiting behind content, which will travel apart while the link is slow")
 	}
-	n.consider(reason{clogged: true})
+	n.consider(wire.Left_CLOGGED)
 }
 
 // transferApart keeps a narrow link's main connection free of content. Each direction and

@@ -2,10 +2,10 @@ package link
 
 import "slices"
 
-// mainIsNeedless reports whether it is no folder's home, and two other connections would be left. Two that
+// mainIsNeedless reports whether no folder needs it, and two other connections would be left. Two that
 // witness each other take fewer beats than one alone, and no handshake when either fails. The caller holds c.mu.
 func (c *Client) mainIsNeedless() bool {
-	return len(c.spares()) >= 2 && !c.narrowness.on.Load() && !slices.Contains(c.wantedHomes(), c.current.address)
+	return len(c.spares()) >= 2 && !c.narrowness.on.Load() && c.needs()[c.current.address] != inUse
 }
 
 // spares lists the extra connections that could become the main one. The caller holds c.mu.
@@ -30,6 +30,7 @@ func (c *Client) promote(failed bool) *connection {
 	old := c.current
 	n := spares[max(0, slices.IndexFunc(spares, func(n *connection) bool { return !c.zones.shared(n.address, old.address) }))]
 	n.extra.Store(false)
+	n.fault.Store(nil)
 	select {
 	case <-n.doubted: // From when it was last the main one.
 	default:
@@ -40,19 +41,20 @@ func (c *Client) promote(failed bool) *connection {
 	return n
 }
 
-// demote keeps what was the main connection as an extra one, but does not go straight back to it. The caller holds c.mu.
+// demote keeps a main connection that has failed as an extra one, but does not go straight back to it. The caller holds c.mu.
 func (c *Client) demote(old *connection) {
-	if old.address == c.current.address || !slices.Contains(c.wantedHomes(), old.address) {
+	if old.address == c.current.address || c.needs()[old.address] == 0 || old.fault.Load() == nil && old.Context().Err() == nil {
 		old.retire()
 		return
 	}
 	h := c.home(old.address)
-	if c.avoid(h); old.Context().Err() == nil {
+	if old.Context().Err() == nil {
 		old.extra.Store(true)
 		c.keep(h, old)
-		old.cutLateCalls()
+		old.giveUpCalls()
 		go old.helloUntilHeard()
 	}
+	c.avoid(h)
 }
 
 // helloUntilHeard tells a gateway whether it has the main connection, which brings a welcome.

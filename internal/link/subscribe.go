@@ -20,6 +20,7 @@ import (
 const inboxBytes = 8 << 20
 
 type subscription struct {
+	course
 	folder uint64
 	cursor *wire.Cursor // The last revision put in the inbox.
 	on     *connection  // Where it was last asked for. Updates from any other are ignored.
@@ -50,11 +51,11 @@ func (c *Client) Subscribe(folder uint64, after *wire.Cursor) {
 	defer c.mu.Unlock()
 	s := &subscription{folder: folder, cursor: after.CloneVT()}
 	if old := c.subscriptions[folder]; old != nil {
-		s.on = old.on
+		s.on, s.course = old.on, old.course
 	}
 	c.subscriptions[folder] = s
 	c.ask(s)
-	if c.current != nil && c.current.advice[folder] != "" {
+	if c.current != nil && c.target(folder) != "" {
 		c.arrange()
 	}
 }
@@ -206,6 +207,9 @@ func (n *connection) updated(update *wire.Update, frame *[]byte) {
 		frames := s.complete(update, frame)
 		update.Revisions, update.After = fresh, s.cursor
 		s.cursor, s.asked = fresh[len(fresh)-1].Cursor(), false
+		if s.hear(time.Now()) {
+			defer c.arrange()
+		}
 		c.post(update.SizeVT(), func() {
 			c.deliver(s, update)
 			for _, frame := range frames {

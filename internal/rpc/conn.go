@@ -138,6 +138,18 @@ func (c *Conn) fail(cause error) {
 	}
 }
 
+// GiveUpCalls fails the calls that are waiting, as if the connection had ended. The peer may still have served them.
+func (c *Conn) GiveUpCalls() {
+	c.mu.Lock()
+	waiting := c.waiting
+	c.waiting = nil
+	c.mu.Unlock()
+	for call, done := range waiting {
+		c.enqueue(newFrame(header{kind: kindCancel, call: call}))
+		done(result{err: &Error{Code: Unavailable, Message: fmt.Sprintf("%s did not answer", c.peer), dropped: true}})
+	}
+}
+
 func (c *Conn) roundTrip(ctx context.Context, method uint16, request message) ([]byte, error) {
 	done := make(chan result, 1)
 	call := c.expect(func(r result) { done <- r })

@@ -371,11 +371,11 @@ func (x *Welcome) GetUser() string {
 	return ""
 }
 
-// MoveAdvice asks a device to try another gateway: this one is draining, has
-// lost touch with a shard, or has more than its share.
+// MoveAdvice asks a device to try another gateway: this one is draining, or has
+// lost touch with servers that others reach.
 type MoveAdvice struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
-	Address string                 `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"` // Empty for any.
+	Address string                 `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"` // Only an earlier release names one, and such advice is ignored.
 	// If set, why this gateway has long served nobody. The device is as good as offline here until the next welcome.
 	Unserved      string `protobuf:"bytes,2,opt,name=unserved,proto3" json:"unserved,omitempty"`
 	unknownFields protoimpl.UnknownFields

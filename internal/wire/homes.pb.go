@@ -27,13 +27,12 @@ const (
 type Left int32
 
 const (
-	Left_STAYED       Left = 0
-	Left_REHOMED      Left = 1 // The folder's home is elsewhere, or can be used again.
-	Left_CLOSED       Left = 2
-	Left_SILENT       Left = 3
-	Left_SENT_AWAY    Left = 4
-	Left_CALLS_FAILED Left = 5
-	Left_CLOGGED      Left = 6
+	Left_STAYED    Left = 0
+	Left_REHOMED   Left = 1 // The folder's home is elsewhere, or can be used again.
+	Left_CLOSED    Left = 2
+	Left_SILENT    Left = 3
+	Left_SENT_AWAY Left = 4
+	Left_CLOGGED   Left = 6
 )
 
 // Enum value maps for Left.
@@ -44,17 +43,15 @@ var (
 		2: "CLOSED",
 		3: "SILENT",
 		4: "SENT_AWAY",
-		5: "CALLS_FAILED",
 		6: "CLOGGED",
 	}
 	Left_value = map[string]int32{
-		"STAYED":       0,
-		"REHOMED":      1,
-		"CLOSED":       2,
-		"SILENT":       3,
-		"SENT_AWAY":    4,
-		"CALLS_FAILED": 5,
-		"CLOGGED":      6,
+		"STAYED":    0,
+		"REHOMED":   1,
+		"CLOSED":    2,
+		"SILENT":    3,
+		"SENT_AWAY": 4,
+		"CLOGGED":   6,
 	}
 )
 
@@ -492,7 +489,7 @@ const file_homes_proto_rawDesc = "" +
 	"FolderWork\x12\x16\n" +
 	"\x06folder\x18\x01 \x01(\x04R\x06folder\x12\x18\n" +
 	"\amembers\x18\x02 \x01(\rR\amembers\x12\x12\n" +
-	"\x04work\x18\x03 \x01(\x01R\x04work*e\n" +
+	"\x04work\x18\x03 \x01(\x01R\x04work*S\n" +
 	"\x04Left\x12\n" +
 	"\n" +
 	"\x06STAYED\x10\x00\x12\v\n" +
@@ -501,8 +498,7 @@ const file_homes_proto_rawDesc = "" +
 	"\x06CLOSED\x10\x02\x12\n" +
 	"\n" +
 	"\x06SILENT\x10\x03\x12\r\n" +
-	"\tSENT_AWAY\x10\x04\x12\x10\n" +
-	"\fCALLS_FAILED\x10\x05\x12\v\n" +
+	"\tSENT_AWAY\x10\x04\x12\v\n" +
 	"\aCLOGGED\x10\x06B\x15Z\x13vouch/internal/wireb\x06proto3"
 
 var (

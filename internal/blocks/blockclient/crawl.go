@@ -21,6 +21,7 @@ const (
 type pace struct {
 	moved     atomic.Int64
 	crawledAt atomic.Pointer[time.Time]
+	excused   atomic.Pointer[time.Time] // No call that began before this counts.
 }
 
 // transfer is one store or read.
@@ -34,6 +35,9 @@ func (p *pace) begin() transfer { return transfer{p, time.Now(), p.moved.Load()}
 
 // goesOn runs now and then while a call's bytes are on their way.
 func (c transfer) goesOn() {
+	if excused := c.pace.excused.Load(); excused != nil && !c.began.After(*excused) {
+		return
+	}
 	if time.Since(c.began) >= crawlAfter && c.pace.moved.Load()-c.moved < crawlBytes {
 		c.pace.crawledAt.Store(new(time.Now()))
 	}
@@ -47,6 +51,14 @@ func (c transfer) succeeded(bytes int) {
 
 // Crawls reports whether content has lately hardly moved between here and the servers.
 func (c *Client) Crawls() bool { return c.storing.crawls() || c.reading.crawls() }
+
+// ExcuseCrawl is for when the path was cut. What stood still until now says nothing of its speed once it is mended.
+func (c *Client) ExcuseCrawl() {
+	for _, p := range []*pace{&c.storing, &c.reading} {
+		p.excused.Store(new(time.Now()))
+		p.crawledAt.Store(nil)
+	}
+}
 
 func (p *pace) crawls() bool {
 	at := p.crawledAt.Load()

@@ -34,3 +34,20 @@ func TestOnlyAPathThatMovesLittleCrawls(t *testing.T) {
 		require.False(t, c.Crawls())
 	})
 }
+
+func TestWhatStoodStillInACutIsNoCrawl(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := new(Client)
+		early, late := c.storing.begin(), c.reading.begin()
+		time.Sleep(crawlAfter)
+		early.goesOn()
+		c.ExcuseCrawl()
+		time.Sleep(time.Second)
+		late.goesOn()
+		require.False(t, c.Crawls())
+		after := c.reading.begin()
+		time.Sleep(crawlAfter)
+		after.goesOn()
+		require.True(t, c.Crawls())
+	})
+}

@@ -42,7 +42,7 @@ func TestMembersAreDealtEvenlyAmongAHomeForEvery13(t *testing.T) {
 	for members, width := range map[uint32]int{1: 1, 13: 1, 52: 4, 260: 20, 960: 24} {
 		at := map[string]int{}
 		for position := range members {
-			at[Choose(table, []*wire.MemberCount{{Folder: 7, Members: members, Position: position}})[7]]++
+			at[Choose(table, []*wire.MemberCount{{Folder: 7, Members: members, Position: position}}).Addresses[7]]++
 		}
 		require.Equal(t, slices.Repeat([]int{int(members) / width}, width), slices.Collect(maps.Values(at)))
 	}
@@ -50,29 +50,31 @@ func TestMembersAreDealtEvenlyAmongAHomeForEvery13(t *testing.T) {
 
 func TestADeviceIsGivenFewConnections(t *testing.T) {
 	table := &wire.HomeTable{Gateways: addresses(24), Placed: map[uint64]*wire.Placed{200: {Homes: []string{"busy"}}}}
-	chosen := Choose(table, []*wire.MemberCount{{Folder: 1, Members: 1000}, {Folder: 2, Members: 3}})
+	chosen := Choose(table, []*wire.MemberCount{{Folder: 1, Members: 1000}, {Folder: 2, Members: 3}}).Addresses
 	require.Equal(t, chosen[2], chosen[1], "a crowded folder shares a connection")
 
 	var counts []*wire.MemberCount
 	for folder := range uint64(200) {
 		counts = append(counts, &wire.MemberCount{Folder: folder + 1, Members: 3})
 	}
-	chosen = Choose(table, counts)
+	chosen = Choose(table, counts).Addresses
 	require.Len(t, slices.Compact(slices.Sorted(maps.Values(chosen))), MostConnections)
 	require.Equal(t, "busy", chosen[200])
-	require.Empty(t, Choose(nil, counts))
+	require.Empty(t, Choose(nil, counts).Addresses)
 }
 
 // cluster is a planner whose gateways report what a test says.
 type cluster struct {
 	Planner
 	table   *wire.HomeTable
+	zones   map[string]string
 	reports []*wire.HomeReport
 }
 
 func newCluster(gateways int) *cluster {
-	c := &cluster{}
-	for _, address := range addresses(gateways) {
+	c := &cluster{zones: map[string]string{}}
+	for i, address := range addresses(gateways) {
+		c.zones[address] = fmt.Sprint(3 * i / gateways)
 		c.reports = append(c.reports, &wire.HomeReport{Address: address, Fit: true})
 	}
 	c.run(firstRounds + 1)
@@ -84,7 +86,7 @@ func (c *cluster) run(rounds int) {
 		for _, report := range c.reports {
 			c.Hear(report)
 		}
-		c.table = c.Plan(c.table)
+		c.table = c.Plan(c.table, c.zones)
 	}
 }
 
@@ -100,7 +102,7 @@ func TestASilentZonesGatewaysLeaveTogether(t *testing.T) {
 		all, reports := c.table, c.reports
 		c.reports = reports[:left]
 		c.run(silentRounds - 1)
-		require.Same(t, all, c.table, "a restart")
+		require.Same(t, all, c.table)
 		c.run(1)
 		require.Equal(t, addresses(left), c.table.Gateways)
 		c.reports = reports
@@ -109,46 +111,98 @@ func TestASilentZonesGatewaysLeaveTogether(t *testing.T) {
 	}
 }
 
-func TestAPlannerThatHearsFewDropsOneAtATime(t *testing.T) {
+func TestAPlannerThatHearsFewDropsNone(t *testing.T) {
 	c := newCluster(36)
+	all := c.table
 	c.reports = c.reports[:12]
-	c.run(silentRounds - 1)
-	for left := 35; left >= 24; left-- {
-		c.run(1)
-		require.Len(t, c.table.Gateways, left)
-		c.run(leavingRounds - 1)
+	c.run(100)
+	require.Same(t, all, c.table)
+}
+
+func TestUnfitAndDrainedGatewaysLeaveTogether(t *testing.T) {
+	c := newCluster(6)
+	all := c.table
+	c.reports[5].Fit, c.reports[4].Fit, c.reports[3].Fit = false, false, false
+	c.run(unfitRounds - 1)
+	require.Same(t, all, c.table)
+	c.run(1)
+	require.Equal(t, addresses(3), c.table.Gateways)
+	delete(c.zones, c.reports[2].Address)
+	c.run(1)
+	require.Equal(t, addresses(2), c.table.Gateways)
+	require.Equal(t, []string{"draining", "unfit"}, []string{c.Why(c.reports[2].Address), c.Why(c.reports[3].Address)})
+	c.reports[1].Fit, c.reports[0].Fit = false, false
+	c.run(100)
+	require.Equal(t, addresses(2), c.table.Gateways, "none is better")
+	require.False(t, c.Hear(&wire.HomeReport{Address: "new"}))
+}
+
+func TestAGatewayThatComesAndGoesStaysAwayLongerEachTime(t *testing.T) {
+	c := newCluster(6)
+	for _, want := range []int{1, firstRest, 4 * firstRest, longestRest, longestRest} {
+		c.reports[5].Fit = false
+		c.run(unfitRounds)
+		c.reports[5].Fit = true
+		away := 0
+		for ; len(c.table.Gateways) < 6; away++ {
+			c.run(1)
+		}
+		require.Equal(t, want, away)
 	}
 }
 
-func TestUnfitGatewaysLeaveOneAtATimeAndDrainedOnesAtOnce(t *testing.T) {
-	c := newCluster(6)
-	all, reports := c.table, c.reports
-	require.Equal(t, addresses(6), all.Gateways)
-	for _, report := range reports[3:] {
-		report.Fit = false
+func TestASlowZoneRestsInOneStepAndOnlyWhileItCanBeSpared(t *testing.T) {
+	c := newCluster(24)
+	c.lag(2*time.Second, 16, 17, 18, 19, 20, 21, 22, 23)
+	c.run(slowRounds)
+	require.Equal(t, addresses(16), c.table.Gateways)
+	c.lag(0, 16, 17, 18, 19, 20, 21, 22, 23)
+	c.reports = c.reports[8:]
+	c.run(silentRounds)
+	require.Equal(t, addresses(24)[8:], c.table.Gateways, "another zone has gone")
+	c.lag(2*time.Second, 0)
+	c.run(100)
+	require.Len(t, c.table.Gateways, 16, "two zones have nobody to spare")
+}
+
+func TestAFailedZonesFoldersGoToTheStandbysThatTheirMembersKnew(t *testing.T) {
+	c := newCluster(24)
+	before := c.table
+	c.reports = c.reports[:16]
+	c.run(silentRounds)
+	heirs := map[string]int{}
+	for folder := range uint64(9600) {
+		counts := []*wire.MemberCount{{Folder: folder, Members: []uint32{3, 12, 50}[folder%3], Position: uint32(folder)}}
+		was, is := Choose(before, counts), Choose(c.table, counts).Addresses[folder]
+		home, standby := was.Addresses[folder], was.Standbys[folder]
+		require.NotEqual(t, c.zones[home], c.zones[standby])
+		if c.zones[home] == "2" {
+			require.Equal(t, standby, is)
+			heirs[is]++
+		} else {
+			require.Equal(t, home, is)
+		}
 	}
-	for left := 5; left >= 3; left-- {
-		c.run(leavingRounds)
-		require.Len(t, c.table.Gateways, left)
+	require.Len(t, heirs, 16)
+	for _, folders := range heirs {
+		require.InDelta(t, 200, folders, 50)
 	}
-	c.run(leavingRounds)
-	reports[2].Fit = false
-	c.run(unfitRounds - 1)
-	require.Equal(t, addresses(3), c.table.Gateways, "an election")
-	c.run(1)
-	require.Equal(t, addresses(2), c.table.Gateways)
-	reports[1].Draining = true
-	c.run(1)
-	require.Equal(t, addresses(1), c.table.Gateways)
-	reports[0].Fit = false
-	c.run(10 * unfitRounds)
-	require.Equal(t, addresses(1), c.table.Gateways, "none is better")
-	require.False(t, c.Hear(&wire.HomeReport{Address: "new"}))
+}
+
+func TestAPlacedFolderGoesToItsStandbyToo(t *testing.T) {
+	c := newCluster(9)
+	c.reports[0].Work, c.reports[0].Busiest = easyWork, []*wire.FolderWork{{Folder: 7, Members: 12, Work: easyWork}}
+	c.run(10 * smoothingRounds)
+	before, homes := c.table, Of(c.table, 7, 12)
+	require.Len(t, before.Placed[7].GetHomes(), 2)
+	c.reports[slices.Index(before.Gateways, homes[1])].Fit = false
+	c.run(unfitRounds)
+	require.Equal(t, []string{homes[0], standby(before, 7, homes[1])}, Of(c.table, 7, 12))
 }
 
 func TestANewPlannerWaitsForEveryoneToReport(t *testing.T) {
 	old := newCluster(4)
-	c := &cluster{table: old.table, reports: old.reports[:1]}
+	c := &cluster{table: old.table, zones: old.zones, reports: old.reports[:1]}
 	c.run(firstRounds)
 	c.reports = old.reports
 	c.run(1)
@@ -163,19 +217,19 @@ func TestAGatewayRestsOnlyIfItAloneStaysSlow(t *testing.T) {
 	c.run(1)
 	require.Equal(t, addresses(15), c.table.Gateways)
 	c.lag(0, 15)
-	c.run(restRounds - 1)
+	c.run(firstRest - 1)
 	require.Len(t, c.table.Gateways, 15)
 	c.run(1)
 	require.Len(t, c.table.Gateways, 16, "it is tried again")
 
-	c.lag(time.Second, 0, 1, 2, 3)
-	c.run(leavingRounds)
+	c.lag(overrunLag, 0, 1, 6, 7)
+	c.run(restingRounds)
 	require.Len(t, c.table.Gateways, 15, "one at a time")
-	c.run(10 * leavingRounds)
+	c.run(10 * restingRounds)
 	require.Len(t, c.table.Gateways, 14, "an eighth at most")
-	c.lag(time.Second, 4, 5, 6, 7, 8, 9, 10, 11)
+	c.lag(time.Second, 0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11)
 	c.lag(time.Minute, 12)
-	c.run(10 * leavingRounds)
+	c.run(10 * restingRounds)
 	require.Len(t, c.table.Gateways, 16, "past capacity, every gateway is needed")
 }
 
@@ -199,7 +253,7 @@ func TestAGatewayThatLagsUnderFarMoreWorkKeepsItsDevices(t *testing.T) {
 	c := newCluster(8)
 	c.lag(time.Second, 7)
 	c.reports[7].Work = 3*c.reports[0].Work + 1
-	c.run(10 * leavingRounds)
+	c.run(10 * restingRounds)
 	require.Len(t, c.table.Gateways, 8)
 }
 
@@ -211,11 +265,11 @@ func TestMembersOfOtherHomesStayWhenAGatewayLeaves(t *testing.T) {
 		for folder := range uint64(500) {
 			for position := range uint32(leastWidth(int(members))) {
 				counts := []*wire.MemberCount{{Folder: folder, Members: members, Position: position}}
-				was := Choose(before, counts)[folder]
+				was := Choose(before, counts).Addresses[folder]
 				if was == all[0] {
 					must++
 				}
-				if was != Choose(after, counts)[folder] {
+				if was != Choose(after, counts).Addresses[folder] {
 					moved++
 				}
 			}

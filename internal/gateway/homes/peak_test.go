@@ -50,7 +50,7 @@ func (s *studio) tell() {
 		if before != nil && !slices.ContainsFunc(counts, func(c *wire.MemberCount) bool { return !before.Placed[c.Folder].EqualVT(s.table.Placed[c.Folder]) }) {
 			continue
 		}
-		chosen := Choose(s.table, counts)
+		chosen := Choose(s.table, counts).Addresses
 		for folder, home := range chosen {
 			if old := s.homes[device][folder]; old != home {
 				s.moves++

@@ -23,7 +23,8 @@ const (
 
 // placement is the work that each gateway would have, if busy folders had these homes.
 type placement struct {
-	gateways []string
+	gateways []string           // Those that serve.
+	most     int                // Homes of one folder.
 	busy     []*wire.FolderWork // Busiest first.
 	homes    map[uint64][]string
 	work     map[string]float64
@@ -32,9 +33,9 @@ type placement struct {
 
 // place returns the busy folders that need other homes than hashing gives them, moving few from
 // where they were. It reads the folders' work and not the gateways', so its result does not feed back.
-func place(before map[uint64]*wire.Placed, gateways []string, busy []*wire.FolderWork, total float64) map[uint64]*wire.Placed {
-	n := float64(len(gateways))
-	p := placement{gateways: gateways, busy: busy, homes: map[uint64][]string{}, work: map[string]float64{}, mean: max(total/n, easyWork)}
+func place(before map[uint64]*wire.Placed, table *wire.HomeTable, busy []*wire.FolderWork, total float64) map[uint64]*wire.Placed {
+	gateways, n := table.Gateways, float64(len(table.Gateways))
+	p := placement{gateways: gateways, most: len(table.Zones), busy: busy, homes: map[uint64][]string{}, work: map[string]float64{}, mean: max(total/n, easyWork)}
 	for _, f := range busy {
 		total -= f.Work
 	}
@@ -42,9 +43,9 @@ func place(before map[uint64]*wire.Placed, gateways []string, busy []*wire.Folde
 		p.work[gateway] = max(total, 0) / n
 	}
 	for _, f := range busy {
-		homes := slices.DeleteFunc(slices.Clone(before[f.Folder].GetHomes()), func(home string) bool { return !slices.Contains(gateways, home) })
-		if len(homes) == 0 {
-			homes = hashed(gateways, f.Folder, int(f.Members))
+		homes := slices.DeleteFunc(slices.Clone(before[f.Folder].GetHomes()), func(home string) bool { _, listed := table.Zones[home]; return !listed })
+		if homes = served(table, f.Folder, homes); len(homes) == 0 {
+			homes = hashed(table, f.Folder, int(f.Members))
 		}
 		p.set(f, homes)
 	}
@@ -56,7 +57,7 @@ func place(before map[uint64]*wire.Placed, gateways []string, busy []*wire.Folde
 	}
 	placed := map[uint64]*wire.Placed{}
 	for _, f := range busy {
-		if homes := p.homes[f.Folder]; !slices.Equal(homes, hashed(gateways, f.Folder, int(f.Members))) {
+		if homes := p.homes[f.Folder]; !slices.Equal(homes, hashed(table, f.Folder, int(f.Members))) {
 			placed[f.Folder] = &wire.Placed{Homes: homes}
 		}
 	}
@@ -91,13 +92,13 @@ func (p *placement) idlestApartFrom(homes []string) (idlest string) {
 // width is how many homes so much work needs. A home with one member would save no relay.
 func (p *placement) width(work float64, members int) int {
 	byWork := int(min(math.Ceil(work/(largestPart*p.mean)), float64(members/2)))
-	return min(max(leastWidth(members), byWork), len(p.gateways))
+	return min(max(leastWidth(members), byWork), p.most)
 }
 
 // fitWidth takes a home away only once half the work has gone, since each change moves most members.
 func (p *placement) fitWidth(f *wire.FolderWork) {
 	homes := slices.Clone(p.homes[f.Folder])
-	for len(homes) < p.width(f.Work, int(f.Members)) {
+	for len(homes) < min(p.width(f.Work, int(f.Members)), len(p.gateways)) {
 		homes = append(homes, p.idlestApartFrom(homes))
 	}
 	p.set(f, homes[:min(len(homes), p.width(2*f.Work, int(f.Members)))])

@@ -36,17 +36,17 @@ func (p *Planner) Hear(report *wire.HomeReport) (planned bool) {
 	return g.planned
 }
 
-// Plan ends a round. It returns before itself if nothing should change.
-func (p *Planner) Plan(before *wire.HomeTable) *wire.HomeTable {
+// Plan ends a round. It returns before itself if nothing should change. zones is as in wire.HomeTable.
+func (p *Planner) Plan(before *wire.HomeTable, zones map[string]string) *wire.HomeTable {
 	p.averageWork()
 	if p.rounds++; p.rounds <= firstRounds {
 		return before
 	}
-	table := &wire.HomeTable{Id: before.GetId(), Gateways: p.roster.endRound(before.GetGateways())}
+	table := &wire.HomeTable{Id: before.GetId(), Gateways: p.roster.endRound(before.GetGateways(), zones), Zones: zones}
 	if len(table.Gateways) == 0 {
 		return before
 	}
-	table.Placed = place(before.GetPlaced(), table.Gateways, slices.SortedFunc(maps.Values(p.folders), busiestFirst), p.total)
+	table.Placed = place(before.GetPlaced(), table, slices.SortedFunc(maps.Values(p.folders), busiestFirst), p.total)
 	if table.EqualVT(before) {
 		return before
 	}
@@ -77,11 +77,11 @@ func (p *Planner) averageWork() {
 func (p *Planner) Why(address string) string {
 	switch g := p.roster.gateways[address]; {
 	case g == nil:
-		return "silent"
-	case g.report.GetDraining():
 		return "draining"
-	case g.resting > 0:
+	case !g.failed:
 		return "slow"
+	case g.silent > 1:
+		return "silent"
 	}
 	return "unfit"
 }

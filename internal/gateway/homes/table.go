@@ -3,10 +3,12 @@
 //
 // A folder's homes follow from rendezvous hashing, one for every 13 members.
 // That cannot keep the busiest folders apart, so a Planner places those few.
+// Each home has a standby in another zone, which takes all its members while it does not serve.
 package homes
 
 import (
 	"cmp"
+	"maps"
 	"math"
 	"slices"
 
@@ -24,28 +26,29 @@ const (
 	MostConnections = 8
 )
 
-// Choose gives a device one home for each of its folders. Past MostConnections, the rest have none.
-func Choose(table *wire.HomeTable, counts []*wire.MemberCount) map[uint64]string {
+// Choose gives a device one home for each of its folders, and its standby. Past MostConnections, the rest have none.
+func Choose(table *wire.HomeTable, counts []*wire.MemberCount) *wire.Homes {
+	chosen := &wire.Homes{Addresses: map[uint64]string{}, Standbys: map[uint64]string{}}
 	if len(table.GetGateways()) == 0 {
-		return nil
+		return chosen
 	}
-	chosen := make(map[uint64]string, len(counts))
-	var connections []string
+	var connections, standbys []string
 	for _, count := range inOrderOfNeed(table, counts) {
 		homes := Of(table, count.Folder, int(count.Members))
 		home := homes[int(count.Position)%len(homes)]
+		next := standby(table, count.Folder, home)
 		if count.Members >= crowd {
 			if i := slices.IndexFunc(connections, func(address string) bool { return slices.Contains(homes, address) }); i >= 0 {
-				home = connections[i]
+				home, next = connections[i], standbys[i]
 			}
 		}
 		if !slices.Contains(connections, home) {
 			if len(connections) == MostConnections {
 				continue
 			}
-			connections = append(connections, home)
+			connections, standbys = append(connections, home), append(standbys, next)
 		}
-		chosen[count.Folder] = home
+		chosen.Addresses[count.Folder], chosen.Standbys[count.Folder] = home, next
 	}
 	return chosen
 }
@@ -69,21 +72,54 @@ func Of(table *wire.HomeTable, folder uint64, members int) []string {
 	if placed := table.Placed[folder].GetHomes(); len(placed) > 0 {
 		return placed
 	}
-	return hashed(table.Gateways, folder, members)
+	return hashed(table, folder, members)
 }
 
 // hashed draws each home by itself, so that a gateway which joins or leaves moves hardly any members but its own.
-func hashed(gateways []string, folder uint64, members int) []string {
-	homes := make([]string, min(leastWidth(members), len(gateways)))
+func hashed(table *wire.HomeTable, folder uint64, members int) []string {
+	all := table.Gateways
+	if len(table.Zones) > len(all) {
+		all = slices.Collect(maps.Keys(table.Zones))
+	}
+	homes := make([]string, min(leastWidth(members), len(all)))
 	for i := range homes {
-		best := uint64(math.MaxUint64)
-		for _, gateway := range gateways {
-			if score := xxh3.HashStringSeed(gateway, folder^uint64(i)<<32); score <= best && !slices.Contains(homes[:i], gateway) {
-				homes[i], best = gateway, score
-			}
+		homes[i] = draw(all, folder^uint64(i)<<32, func(gateway string) bool { return !slices.Contains(homes[:i], gateway) })
+	}
+	return served(table, folder, homes)
+}
+
+// served replaces the homes that do not serve with their standbys.
+func served(table *wire.HomeTable, folder uint64, homes []string) []string {
+	for i, home := range homes {
+		if !slices.Contains(table.Gateways, home) {
+			homes[i] = standby(table, folder, home)
 		}
 	}
 	return homes
+}
+
+// standby is the same whether or not the home, and the rest of its zone, still serve. It is empty for a lone gateway.
+func standby(table *wire.HomeTable, folder uint64, home string) string {
+	seed := xxh3.HashStringSeed(home, folder)
+	if far := draw(table.Gateways, seed, func(gateway string) bool { return !sameZone(table.Zones, gateway, home) }); far != "" {
+		return far
+	}
+	return draw(table.Gateways, seed, func(gateway string) bool { return gateway != home })
+}
+
+func sameZone(zones map[string]string, a, b string) bool {
+	return a == b || zones[a] != "" && zones[a] == zones[b]
+}
+
+// draw is rendezvous hashing among the gateways that will do.
+func draw(gateways []string, seed uint64, willDo func(string) bool) (drawn string) {
+	best := uint64(math.MaxUint64)
+	for _, gateway := range gateways {
+		if score := xxh3.HashStringSeed(gateway, seed); score <= best && willDo(gateway) {
+			drawn, best = gateway, score
+		}
+	}
+	return drawn
 }
 
 func leastWidth(members int) int { return max(1, (members+membersPerHome-1)/membersPerHome) }

@@ -21,14 +21,17 @@ func (v View) hearsAShard() bool {
 	return slices.ContainsFunc(v.Fresh, func(group uint32) bool { return group != wire.ControlGroup })
 }
 
-// zoneIsCutOff reports silence from every shard and every other zone, while its own answers. Congestion is never so neat.
-func (v View) zoneIsCutOff(answers, peers []Peer) bool {
-	isOutside := func(p Peer) bool { return p.Zone != v.Zone }
-	if v.Zone == "" || v.hearsAShard() || slices.ContainsFunc(answers, isOutside) || !slices.ContainsFunc(peers, isOutside) {
-		return false
+// isUseless reports a gateway that can save nothing, however long its devices wait.
+func (v View) isUseless() bool { return slices.Contains(v.Stale, wire.ControlGroup) || !v.canStore() }
+
+// isCutOff reports silence from every shard, or too many block servers, and from every gateway of the other zones or, if
+// there are none, of its own. Late answers count, so congestion is never taken for it.
+func (v View) isCutOff(peers []Peer) bool {
+	outside := slices.DeleteFunc(slices.Clone(peers), func(p Peer) bool { return p.Zone == v.Zone })
+	if len(outside) == 0 || v.Zone == "" {
+		outside = peers
 	}
-	inside := len(peers) - count(peers, isOutside)
-	return len(answers) == inside && (inside > 0 || !v.canStore() && len(v.Lost) < len(v.Layout.Servers))
+	return (!v.hearsAShard() || len(v.Lost) > 0 && !v.canStore()) && !slices.ContainsFunc(outside, func(p Peer) bool { return !p.Silent })
 }
 
 // countSpared counts the gateways that have none of this one's trouble.
@@ -46,23 +49,16 @@ func (v View) countBrisk(answers []Peer) int {
 	return count(answers, func(p Peer) bool { return p.Welcoming && !p.Crawls && !v.hideBlocks(p.DoubtedBlockServers) })
 }
 
-// ownFault returns the stale groups that another gateway hears from. If none
-// answers, this one is cut off or only congested, and a congested one still hears from some shard.
+// ownFault returns the stale groups that another gateway hears from.
 func (v View) ownFault(answers []Peer) []uint32 {
-	if len(answers) == 0 && !v.hearsAShard() {
-		return v.Stale
-	}
 	return slices.DeleteFunc(slices.Clone(v.Stale), func(group uint32) bool {
 		return !slices.ContainsFunc(answers, func(p Peer) bool { return slices.Contains(p.FreshGroups, group) })
 	})
 }
 
 // cutOffFromBlocks reports whether this gateway has lost enough block servers to hide a saved
-// block, and another has not. If none answers, only being unable to store anything counts.
+// block, and another has not.
 func (v View) cutOffFromBlocks(answers []Peer) bool {
-	if len(answers) == 0 {
-		return len(v.Lost) > 0 && !v.canStore()
-	}
 	return v.hideBlocks(v.Lost) && slices.ContainsFunc(answers, func(p Peer) bool { return !v.hideBlocks(p.DoubtedBlockServers) })
 }
 

@@ -18,10 +18,11 @@ func zoneOf(server int) string { return fmt.Sprint("z", server%zones) }
 
 // world says what gateway g finds at a time. A nil field finds nothing wrong.
 type world struct {
-	stale   func(at time.Duration, g, group int) bool
-	lost    func(at time.Duration, g, server int) bool
-	silent  func(at time.Duration, g, peer int) bool
-	starved func(g int) bool
+	stale    func(at time.Duration, g, group int) bool
+	lost     func(at time.Duration, g, server int) bool
+	silent   func(at time.Duration, g, peer int) bool
+	starved  func(g int) bool
+	onlyLate bool // Silent peers do answer in the end.
 }
 
 // play returns when each gateway first sent devices away, in 20 s of checks.
@@ -57,9 +58,9 @@ func (w world) play() map[int]time.Duration {
 			var peers []Peer
 			for p := range gateways {
 				if seen := view(at, p); p != g && w.silent != nil && w.silent(at, g, p) {
-					peers, took = append(peers, Peer{Zone: zoneOf(p)}), check+patience
+					peers, took = append(peers, Peer{Zone: zoneOf(p), Silent: !w.onlyLate}), check+patience
 				} else if p != g {
-					peers = append(peers, Peer{zoneOf(p), &wire.Standing{FreshGroups: seen.Fresh, DoubtedBlockServers: seen.Lost, Welcoming: len(seen.Stale) == 0}})
+					peers = append(peers, Peer{Zone: zoneOf(p), Standing: &wire.Standing{FreshGroups: seen.Fresh, DoubtedBlockServers: seen.Lost, Welcoming: len(seen.Stale) == 0}})
 				}
 			}
 			at += took - check
@@ -103,6 +104,23 @@ func TestTroubleThatAllShareMovesNobody(t *testing.T) {
 	for seed := range uint64(3) {
 		random := rand.New(rand.NewPCG(seed, 0))
 		often := func(at time.Duration, _, _ int) bool { return at < 4*time.Second && random.IntN(10) < 7 }
-		require.Empty(t, world{stale: often, lost: often, silent: often, starved: func(int) bool { return random.IntN(2) == 0 }}.play(), "a burst")
+		require.Empty(t, world{stale: often, lost: often, silent: often, onlyLate: true, starved: func(int) bool { return random.IntN(2) == 0 }}.play(), "a burst")
 	}
+}
+
+func TestLateGatewaysLeaveOnlyIfTheOthersCouldCarryTheLoad(t *testing.T) {
+	late := func(which func(g int) bool) func(time.Duration, int, int) bool {
+		return func(_ time.Duration, g, group int) bool { return which(g) && group > 0 }
+	}
+	inFirstZone := func(_ time.Duration, _, other int) bool { return other%zones == 0 }
+	require.Len(t, world{stale: late(func(g int) bool { return g%zones == 0 })}.play(), gateways/zones, "a zone's links")
+	require.Empty(t, world{stale: late(func(g int) bool { return g%2 == 0 })}.play(), "an overload")
+	require.Empty(t, world{stale: late(func(g int) bool { return g%zones == 1 }), silent: inFirstZone}.play(), "an overload after a zone's loss")
+	require.Len(t, world{stale: late(func(g int) bool { return g == 1 }), silent: inFirstZone}.play(), 1, "one link after a zone's loss")
+	require.Len(t, world{stale: func(_ time.Duration, g, _ int) bool { return g > 0 }}.play(), gateways-1, "only one can serve at all")
+}
+
+func TestAGatewayThatHearsEverythingLateIsNotCutOff(t *testing.T) {
+	all := func(time.Duration, int, int) bool { return true }
+	require.Empty(t, world{stale: all, silent: all, onlyLate: true}.play())
 }

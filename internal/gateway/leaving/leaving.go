@@ -2,6 +2,7 @@
 //
 // An election or a burst troubles every gateway, and moving the fleet would only add its handshakes to that.
 // So a gateway blames itself only by comparison with the others, and is slow to if many of them are troubled too.
+// One that is only late then stays for good, unless those that are not could carry the whole load.
 package leaving
 
 import (
@@ -33,13 +34,15 @@ type View struct {
 // Peer is another gateway.
 type Peer struct {
 	Zone           string
-	*wire.Standing // Nil unless it answered promptly.
+	*wire.Standing      // Nil unless it answered promptly.
+	Silent         bool // It has not answered at all lately, however late.
 }
 
 // Verdict says which devices are to leave. The zero value keeps them all.
 type Verdict struct {
 	Failed    []uint32 // Those that need one of these groups.
 	Blockless bool     // All.
+	CutOff    bool     // From the other gateways too.
 	Shared    bool     // Other gateways may be sending theirs away too.
 }
 
@@ -69,8 +72,8 @@ func (j *Judge) Decide(took time.Duration, v View, peers []Peer) Verdict {
 		return Verdict{}
 	}
 	answers := slices.DeleteFunc(slices.Clone(peers), func(p Peer) bool { return p.Standing == nil })
-	if v.zoneIsCutOff(answers, peers) {
-		j.last = Verdict{Failed: v.Stale}
+	if v.isCutOff(peers) {
+		j.last = Verdict{Failed: v.Stale, Blockless: v.hearsAShard(), CutOff: true}
 		return j.last
 	}
 	now, spared := Verdict{Failed: v.ownFault(answers), Blockless: v.cutOffFromBlocks(answers)}, v.countSpared(answers)
@@ -78,7 +81,7 @@ func (j *Judge) Decide(took time.Duration, v View, peers []Peer) Verdict {
 		brisk := v.countBrisk(answers)
 		spared, now.Blockless = min(spared, brisk), now.Blockless || brisk > 0
 	}
-	if j.spell = j.spell.after(took, len(now.Failed) > 0 || now.Blockless, len(peers)-spared, len(peers)); j.spell.mayPass() {
+	if j.spell = j.spell.after(took, len(now.Failed) > 0 || now.Blockless, len(peers)-spared, len(peers)); j.spell.mayPass() || !v.isUseless() && !hasRefuge(spared, peers) {
 		return Verdict{Shared: true}
 	}
 	// Twice in a row, because a peer may hear of a new leader a moment sooner.
@@ -98,8 +101,16 @@ func (t trouble) after(check time.Duration, ownFault bool, sharing, others int) 
 	if t.own += check; !ownFault {
 		t.own = 0
 	}
-	t.shared = t.shared || (sharing-1)*mostAlone >= others
+	t.shared = t.shared || areMany(sharing, others)
 	return t
+}
+
+func areMany(sharing, others int) bool { return (sharing-1)*mostAlone >= others }
+
+// hasRefuge reports whether few running gateways share a trouble, or those that are spared are two thirds of all, and so could carry the peak.
+func hasRefuge(spared int, peers []Peer) bool {
+	running := count(peers, func(p Peer) bool { return !p.Silent })
+	return !areMany(running-spared, running) || 3*spared >= 2*(len(peers)+1)
 }
 
 func (t trouble) mayPass() bool { return t.shared && t.own < sharedWait }

@@ -34,7 +34,7 @@ func TestOnlyAGatewayThatIsCutOffBlamesItself(t *testing.T) {
 	require.Empty(t, seeing([]uint32{0, 1}, []uint32{2}).ownFault(peer(0, 1)), "an election")
 	require.Empty(t, seeing([]uint32{1}, []uint32{0, 2}).ownFault(nil), "congestion")
 	require.Equal(t, []uint32{2}, seeing([]uint32{0, 1}, []uint32{2}).ownFault(peer(0, 1, 2)), "cut off from one leader")
-	require.Equal(t, []uint32{1, 2}, seeing([]uint32{0}, []uint32{1, 2}).ownFault(nil), "cut off from everything")
+	require.True(t, seeing([]uint32{0}, []uint32{1, 2}).isCutOff([]Peer{{Silent: true}}), "cut off from everything")
 }
 
 func TestAGatewayIsSlowToBlameItselfForWhatManyShare(t *testing.T) {
