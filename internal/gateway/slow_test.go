@@ -58,3 +58,22 @@ func TestADeviceWithALowLimitIsSentNoLargeContentUnasked(t *testing.T) {
 		reader.locked(func() { require.Empty(t, reader.inline) })
 	})
 }
+
+func TestADeviceThatOnceMetASlowGatewayLeavesItAgain(t *testing.T) {
+	rpctest.Simulate(t, func(t *testing.T) {
+		c := startCluster(t, gateway.Limits{})
+		author, reader := c.join("author", wire.Permission_WRITE, 0), c.join("reader", wire.Permission_READ, 0)
+		slow := c.gateways[0].address
+		reader.cable.slowTo.Store(&slow)
+		reader.cable.speed.Store(rate.NewLimiter(32<<10, packetBytes))
+		reader.stop()
+		reader.KeepNarrow(true)
+		reader.KeepNarrow(false)
+		reader.start()
+		c.eventually(func() bool { return reader.Status().Gateway == slow })
+		reader.roam()
+		author.save(random(900_000))
+		require.Len(t, reader.download(reader.hears(1)[0]), 900_000)
+		require.NotEqual(t, slow, reader.Status().Gateway)
+	})
+}

@@ -133,6 +133,7 @@ func (c *Client) move(ctx context.Context, n *connection, why wire.Left) *connec
 		return n
 	}
 	if why == wire.Left_CLOGGED {
+		better.second.Store(true)
 		defer n.Close() // Which drops what is queued.
 	}
 	c.adopt(better, n)

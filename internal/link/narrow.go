@@ -17,6 +17,8 @@ const (
 	clogBytes = 64 << 10
 	// narrowMemory is how long a link counts as narrow after it was last slow.
 	narrowMemory = time.Minute
+	// A download of wideBytes within wideTime shows that the slowness was another gateway's, and not the link's.
+	wideBytes, wideTime = 512 << 10, 250 * time.Millisecond
 )
 
 // narrowness is whether the link is too slow for content and updates to share a connection.
@@ -25,16 +27,30 @@ type narrowness struct {
 	on     atomic.Bool
 	kept   atomic.Bool // By a limit that the device has set itself.
 	slowAt atomic.Pointer[time.Time]
+	upAt   atomic.Pointer[time.Time] // When it was an upload that was slow, which no download disproves.
 }
 
-func (w *narrowness) noteSlow() { w.slowAt.Store(new(time.Now())) }
+func (w *narrowness) noteSlow(up bool) {
+	if w.slowAt.Store(new(time.Now())); up {
+		w.upAt.Store(new(time.Now()))
+	}
+}
+
+// isOver takes in a transfer that was not slow.
+func (w *narrowness) isOver(took time.Duration, received int64) bool {
+	last := w.slowAt.Load()
+	if received >= wideBytes && took < wideTime {
+		last = w.upAt.Load()
+	}
+	return !w.kept.Load() && (last == nil || time.Since(*last) > narrowMemory)
+}
 
 // KeepNarrow has content travel apart from updates, however fast the link is, until it is called with false.
 func (c *Client) KeepNarrow(keep bool) {
 	if c.narrowness.kept.Store(keep); keep {
 		c.mu.Lock()
 		defer c.mu.Unlock()
-		c.narrowness.noteSlow()
+		c.narrowness.noteSlow(true)
 		c.narrowness.on.Store(true)
 		c.narrowMain()
 		c.arrange()
@@ -74,7 +90,7 @@ func (n *connection) checkClog() {
 }
 
 func (n *connection) clogged() {
-	n.client.narrowness.noteSlow()
+	n.client.narrowness.noteSlow(n.sending.Load() > clogBytes)
 	if n.narrow.Load() {
 		return
 	}
@@ -84,23 +100,36 @@ func (n *connection) clogged() {
 	n.consider(wire.Left_CLOGGED)
 }
 
+// seekSecondOpinion tries one other gateway, since what is slow may be the path from this one, and not the device's link.
+func (n *connection) seekSecondOpinion() {
+	if len(n.client.gatewaysExcept(n)) > 0 && !n.second.Swap(true) {
+		n.consider(wire.Left_CLOGGED)
+	}
+}
+
 // transferApart keeps a narrow link's main connection free of content. Each direction and
 // size has a lane, so that a small save waits for no download and no large file.
 func transferApart[Request, Reply any](ctx context.Context, n *connection, load cargo, method rpc.Call[Request, Reply], request *Request) (*Reply, error) {
 	w, began := &n.client.narrowness, time.Now()
 	taken := n.bulk.take(n, load.lane)
+	if load.up == 0 && !w.kept.Load() && !n.second.Load() {
+		defer time.AfterFunc(clogTime, n.seekSecondOpinion).Stop()
+	}
 	var reply *Reply
+	var received int64
 	conn, err := taken.client.Connect(ctx)
 	if err == nil {
+		received = -conn.Received()
 		reply, err = method.Do(ctx, conn, request)
+		received += conn.Received()
 		if load.small() && rpc.CodeOf(context.Cause(conn.Context())) == rpc.Overloaded {
 			reply, err = method.Do(ctx, n.Conn, request) // The gateway has no room for the lane. Late news is better than no saves.
 		}
 	}
 	idle := n.bulk.release(taken)
 	if time.Since(began) > slowFetch {
-		w.noteSlow()
-	} else if idle && !w.kept.Load() && time.Since(*w.slowAt.Load()) > narrowMemory && n.narrow.Swap(false) {
+		w.noteSlow(load.up > 0)
+	} else if idle && w.isOver(time.Since(began), received) && n.narrow.Swap(false) {
 		w.on.Store(false)
 		go func() { _ = n.hello(n.Context()) }() // If this fails, content only goes on being fetched.
 	}

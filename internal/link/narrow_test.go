@@ -32,7 +32,7 @@ func startNarrow(t *testing.T, accept func(*rpc.Conn) error) (c *Client, hellos 
 	trust, listener := rpctest.NewTrust(t), rpctest.Listen(t)
 	rpctest.Serve(t, listener, trust.Dialer(identity.Gateway, "g").Credentials, &mux)
 	c = New(Config{Gateways: []string{listener.Addr().String()}, Dialer: trust.Dialer(identity.Device, "d"), Logger: slog.New(slog.DiscardHandler)})
-	c.narrowness.noteSlow()
+	c.narrowness.noteSlow(false)
 	c.narrowness.on.Store(true)
 	var running sync.WaitGroup
 	running.Go(func() { c.Run(t.Context()) })
@@ -69,6 +69,17 @@ func TestContentTravelsApartUntilTheLinkHasBeenQuickForAWhile(t *testing.T) {
 		}
 		require.False(t, <-hellos)
 	})
+}
+
+func TestAQuickLargeDownloadClearsTheLinkUnlessItsUploadsWereSlow(t *testing.T) {
+	var w narrowness
+	w.noteSlow(false)
+	require.False(t, w.isOver(time.Millisecond, wideBytes/2))
+	require.False(t, w.isOver(wideTime, wideBytes))
+	require.True(t, w.isOver(time.Millisecond, wideBytes))
+	w.noteSlow(true)
+	w.noteSlow(false)
+	require.False(t, w.isOver(time.Millisecond, wideBytes))
 }
 
 func TestAFarLinkHasTimeToOpenItsWindow(t *testing.T) {

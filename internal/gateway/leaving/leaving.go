@@ -34,7 +34,7 @@ type View struct {
 // Peer is another gateway.
 type Peer struct {
 	Zone           string
-	*wire.Standing      // Nil unless it answered promptly.
+	*wire.Standing      // Nil unless it has answered since the trouble began.
 	Silent         bool // It has not answered at all lately, however late.
 }
 

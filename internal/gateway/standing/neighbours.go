@@ -18,8 +18,8 @@ const (
 	pollInterval = 500 * time.Millisecond
 	// silentAfter is one poll, and the time that a neighbour has to answer it.
 	silentAfter = pollInterval + 400*time.Millisecond
-	// plannerTime outlasts a starved gateway's silences.
-	plannerTime = 2500 * time.Millisecond
+	// longSilence outlasts a starved gateway's silences.
+	longSilence = 2500 * time.Millisecond
 	promptly    = 250 * time.Millisecond
 )
 
@@ -92,8 +92,9 @@ func (all *Neighbours) Answering() (clients []*rpc.Client) {
 	return clients
 }
 
-// Ask returns them all, with the standing of each that answers promptly.
-func (all *Neighbours) Ask(ctx context.Context, m *wire.ClusterMap) []leaving.Peer {
+// Ask returns them all, with the standing of each that answers promptly. Behind a crippled link
+// none does, so the last poll stands in, if it was sent after since.
+func (all *Neighbours) Ask(ctx context.Context, m *wire.ClusterMap, since time.Time) []leaving.Peer {
 	ctx, cancel := context.WithTimeout(ctx, promptly)
 	defer cancel()
 	peers := make([]leaving.Peer, 0, len(m.GetServers()))
@@ -103,6 +104,9 @@ func (all *Neighbours) Ask(ctx context.Context, m *wire.ClusterMap) []leaving.Pe
 		if n := all.known[server.Address]; n != nil {
 			peers = append(peers, leaving.Peer{Zone: server.ZoneKey(), Silent: n.silent()})
 			peer := &peers[len(peers)-1]
+			if n.asked.After(since) && time.Since(n.heard) < longSilence {
+				peer.Standing = n.standing
+			}
 			asking.Go(func() {
 				if standing, err := wire.GatewayStanding.Do(ctx, n.client, &wire.Empty{}); err == nil {
 					peer.Standing, peer.Silent = standing, false
@@ -132,7 +136,7 @@ func (all *Neighbours) PlannerBefore(first string) (planner *rpc.Client) {
 	all.mu.Lock()
 	defer all.mu.Unlock()
 	for address, n := range all.known {
-		if address < first && time.Since(n.heard) < plannerTime {
+		if address < first && time.Since(n.heard) < longSilence {
 			first, planner = address, n.client
 		}
 	}
