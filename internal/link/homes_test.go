@@ -6,6 +6,7 @@ import (
 	"net"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -105,4 +106,44 @@ func TestAFolderFallsBackOnTheMainConnectionFromItsCursor(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestACommitThatWaitsForItsTurnFollowsItsFolderHomeAtOnce(t *testing.T) {
+	rpctest.Simulate(t, func(t *testing.T) {
+		trust, listeners := rpctest.NewTrust(t), []net.Listener{rpctest.Listen(t), rpctest.Listen(t)}
+		advise := func(conn *rpc.Conn, home int) {
+			_ = wire.DeviceHomes.Send(conn, &wire.Homes{Addresses: map[uint64]string{folder: listeners[home].Addr().String()}})
+		}
+		for i, listener := range listeners {
+			var mux rpc.Mux
+			wire.GatewayHello.Handle(&mux, func(_ context.Context, conn *rpc.Conn, _ *wire.HelloRequest) (*wire.Empty, error) {
+				advise(conn, i)
+				return nil, wire.DeviceWelcome.Send(conn, welcome(0, folder))
+			})
+			wire.GatewayOthers.Handle(&mux, func(*rpc.Conn, *wire.Gateways) {})
+			wire.GatewaySubscribe.Handle(&mux, func(*rpc.Conn, *wire.SubscribeRequest) {})
+			wire.GatewayOffer.Handle(&mux, func(conn *rpc.Conn, _ *wire.Offer) {
+				if i == 0 {
+					advise(conn, 1)
+				} else {
+					_ = wire.DeviceTurn.Send(conn, &wire.Turn{Folder: folder})
+				}
+			})
+			wire.GatewayCommit.Handle(&mux, func(context.Context, *rpc.Conn, *wire.CommitRequest) (*wire.CommitReply, error) {
+				return &wire.CommitReply{Busy: true}, nil
+			})
+			rpctest.Serve(t, listener, trust.Dialer(identity.Gateway, "g").Credentials, &mux)
+		}
+		client := link.New(link.Config{Gateways: []string{listeners[0].Addr().String()}, Dialer: trust.Dialer(identity.Device, "d"), Logger: slog.New(slog.DiscardHandler)})
+		client.Subscribe(folder, nil)
+		var running sync.WaitGroup
+		running.Go(func() { client.Run(t.Context()) })
+		t.Cleanup(running.Wait)
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		for range 2 { // The first learns that the folder is busy.
+			_, err := client.SendCommit(ctx, &wire.CommitRequest{Folder: folder})
+			require.NoError(t, err)
+		}
+	})
 }

@@ -302,6 +302,7 @@ type HomeReport struct {
 	LagNs         int64                  `protobuf:"varint,3,opt,name=lag_ns,json=lagNs,proto3" json:"lag_ns,omitempty"` // How late its deliveries are.
 	Work          float64                `protobuf:"fixed64,4,opt,name=work,proto3" json:"work,omitempty"`               // Bytes a second, for all folders.
 	Busiest       []*FolderWork          `protobuf:"bytes,5,rep,name=busiest,proto3" json:"busiest,omitempty"`
+	Cores         float64                `protobuf:"fixed64,45,opt,name=cores,proto3" json:"cores,omitempty"`                   // The processor time that it has had, for each second.
 	TableId       uint64                 `protobuf:"fixed64,6,opt,name=table_id,json=tableId,proto3" json:"table_id,omitempty"` // The one that it has. The reply is empty unless the planner has another.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -377,6 +378,13 @@ func (x *HomeReport) GetBusiest() []*FolderWork {
 		return x.Busiest
 	}
 	return nil
+}
+
+func (x *HomeReport) GetCores() float64 {
+	if x != nil {
+		return x.Cores
+	}
+	return 0
 }
 
 func (x *HomeReport) GetTableId() uint64 {
@@ -475,7 +483,7 @@ const file_homes_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x1e\n" +
 	"\x06Placed\x12\x14\n" +
-	"\x05homes\x18\x01 \x03(\tR\x05homes\"\xc7\x01\n" +
+	"\x05homes\x18\x01 \x03(\tR\x05homes\"\xdd\x01\n" +
 	"\n" +
 	"HomeReport\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x10\n" +
@@ -483,7 +491,8 @@ const file_homes_proto_rawDesc = "" +
 	"\bdraining\x18\a \x01(\bR\bdraining\x12\x15\n" +
 	"\x06lag_ns\x18\x03 \x01(\x03R\x05lagNs\x12\x12\n" +
 	"\x04work\x18\x04 \x01(\x01R\x04work\x12+\n" +
-	"\abusiest\x18\x05 \x03(\v2\x11.vouch.FolderWorkR\abusiest\x12\x19\n" +
+	"\abusiest\x18\x05 \x03(\v2\x11.vouch.FolderWorkR\abusiest\x12\x14\n" +
+	"\x05cores\x18- \x01(\x01R\x05cores\x12\x19\n" +
 	"\btable_id\x18\x06 \x01(\x06R\atableId\"R\n" +
 	"\n" +
 	"FolderWork\x12\x16\n" +

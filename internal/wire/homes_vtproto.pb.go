@@ -140,6 +140,7 @@ func (m *HomeReport) CloneVT() *HomeReport {
 	r.Draining = m.Draining
 	r.LagNs = m.LagNs
 	r.Work = m.Work
+	r.Cores = m.Cores
 	r.TableId = m.TableId
 	if rhs := m.Busiest; rhs != nil {
 		tmpContainer := make([]*FolderWork, len(rhs))
@@ -367,6 +368,9 @@ func (this *HomeReport) EqualVT(that *HomeReport) bool {
 		return false
 	}
 	if this.Draining != that.Draining {
+		return false
+	}
+	if this.Cores != that.Cores {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -676,6 +680,14 @@ func (m *HomeReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Cores != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(math.Float64bits(float64(m.Cores))))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xe9
+	}
 	if m.Draining {
 		i--
 		if m.Draining {
@@ -912,6 +924,9 @@ func (m *HomeReport) SizeVT() (n int) {
 	}
 	if m.Draining {
 		n += 2
+	}
+	if m.Cores != 0 {
+		n += 10
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1889,6 +1904,17 @@ func (m *HomeReport) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Draining = bool(v != 0)
+		case 45:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Cores", wireType)
+			}
+			var v uint64
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+			m.Cores = float64(math.Float64frombits(v))
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2996,6 +3022,17 @@ func (m *HomeReport) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Draining = bool(v != 0)
+		case 45:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Cores", wireType)
+			}
+			var v uint64
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+			m.Cores = float64(math.Float64frombits(v))
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

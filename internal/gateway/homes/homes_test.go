@@ -75,7 +75,7 @@ func newCluster(gateways int) *cluster {
 	c := &cluster{zones: map[string]string{}}
 	for i, address := range addresses(gateways) {
 		c.zones[address] = fmt.Sprint(3 * i / gateways)
-		c.reports = append(c.reports, &wire.HomeReport{Address: address, Fit: true})
+		c.reports = append(c.reports, &wire.HomeReport{Address: address, Fit: true, Cores: 1})
 	}
 	c.run(firstRounds + 1)
 	return c
@@ -222,7 +222,7 @@ func TestAGatewayRestsOnlyIfItAloneStaysSlow(t *testing.T) {
 	c.run(1)
 	require.Len(t, c.table.Gateways, 16, "it is tried again")
 
-	c.lag(overrunLag, 0, 1, 6, 7)
+	c.lag(farLag, 0, 1, 6, 7)
 	c.run(restingRounds)
 	require.Len(t, c.table.Gateways, 15, "one at a time")
 	c.run(10 * restingRounds)
@@ -249,10 +249,10 @@ func TestABusyFolderIsWidenedAndNarrowedWithItsWork(t *testing.T) {
 	require.Empty(t, c.table.Placed)
 }
 
-func TestAGatewayThatLagsUnderFarMoreWorkKeepsItsDevices(t *testing.T) {
+func TestAGatewayThatLagsOnFarMoreProcessorTimeKeepsItsDevices(t *testing.T) {
 	c := newCluster(8)
 	c.lag(time.Second, 7)
-	c.reports[7].Work = 3*c.reports[0].Work + 1
+	c.reports[7].Cores = 1.5
 	c.run(10 * restingRounds)
 	require.Len(t, c.table.Gateways, 8)
 }
@@ -276,4 +276,32 @@ func TestMembersOfOtherHomesStayWhenAGatewayLeaves(t *testing.T) {
 		}
 		require.Less(t, moved, must*5/4, "in folders of %d", members)
 	}
+}
+
+func TestGatewaysThatStoodInForAZoneAreNotBlamedForTheirBacklog(t *testing.T) {
+	c := newCluster(24)
+	all := c.reports
+	c.reports = all[8:]
+	c.run(silentRounds)
+	for _, report := range all {
+		report.Cores = 2
+	}
+	c.run(20)
+	c.reports = all
+	c.lag(30*time.Second, 8, 9, 10, 11, 12, 23)
+	all[23].Cores = 1 // It is starved too.
+	c.run(slowRounds + 2)
+	require.Equal(t, addresses(23), c.table.Gateways)
+}
+
+func TestAFailureEndsOnlyTheRestsThatItMust(t *testing.T) {
+	c := newCluster(24)
+	c.lag(2*time.Second, 16, 17, 18, 19, 20, 21, 22, 23)
+	c.run(slowRounds)
+	c.reports[0].Fit = false
+	c.run(unfitRounds)
+	after := c.table
+	require.Equal(t, addresses(17)[1:], after.Gateways)
+	c.run(2 * slowRounds)
+	require.Same(t, after, c.table)
 }
