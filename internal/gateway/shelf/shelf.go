@@ -1,4 +1,5 @@
-package gateway
+// Package shelf keeps blocks in memory, within a budget.
+package shelf
 
 import (
 	"math"
@@ -10,10 +11,10 @@ import (
 	"vouch/internal/wire"
 )
 
-// shelf drops its least recently used blocks to stay within a number of bytes.
-type shelf struct {
+// Shelf drops its least recently used blocks to stay within a number of bytes.
+type Shelf[K comparable] struct {
 	mu     sync.Mutex
-	blocks *simplelru.LRU[blockKey, *shelved]
+	blocks *simplelru.LRU[K, *shelved]
 	room   int
 }
 
@@ -22,9 +23,10 @@ type shelved struct {
 	used  time.Time
 }
 
-func newShelf(bytes int) *shelf {
-	s := &shelf{room: bytes}
-	s.blocks, _ = simplelru.NewLRU(math.MaxInt, func(_ blockKey, gone *shelved) { s.room += weigh(gone.block) })
+// New returns an empty one.
+func New[K comparable](bytes int) *Shelf[K] {
+	s := &Shelf[K]{room: bytes}
+	s.blocks, _ = simplelru.NewLRU(math.MaxInt, func(_ K, gone *shelved) { s.room += weigh(gone.block) })
 	return s
 }
 
@@ -34,7 +36,8 @@ func weigh(block *wire.Block) int {
 	return entryBytes + cap(block.Data) + rangeBytes*len(block.Patch.GetRanges())
 }
 
-func (s *shelf) get(key blockKey) *wire.Block {
+// Get returns nil if there is none.
+func (s *Shelf[K]) Get(key K) *wire.Block {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	found, ok := s.blocks.Get(key)
@@ -45,7 +48,8 @@ func (s *shelf) get(key blockKey) *wire.Block {
 	return found.block
 }
 
-func (s *shelf) take(key blockKey) *wire.Block {
+// Take is Get that also removes the block.
+func (s *Shelf[K]) Take(key K) *wire.Block {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	found, ok := s.blocks.Peek(key)
@@ -56,7 +60,8 @@ func (s *shelf) take(key blockKey) *wire.Block {
 	return found.block
 }
 
-func (s *shelf) add(key blockKey, block *wire.Block) {
+// Add replaces what the key had.
+func (s *Shelf[K]) Add(key K, block *wire.Block) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.blocks.Remove(key)
@@ -66,7 +71,8 @@ func (s *shelf) add(key blockKey, block *wire.Block) {
 	}
 }
 
-func (s *shelf) expire(unused time.Duration) {
+// Expire drops the blocks that have been unused for so long.
+func (s *Shelf[K]) Expire(unused time.Duration) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for _, oldest, ok := s.blocks.GetOldest(); ok && time.Since(oldest.used) > unused; _, oldest, ok = s.blocks.GetOldest() {
@@ -74,11 +80,12 @@ func (s *shelf) expire(unused time.Duration) {
 	}
 }
 
-func (s *shelf) forget(folder uint64) {
+// Forget drops the blocks under some keys.
+func (s *Shelf[K]) Forget(unwanted func(K) bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for _, key := range s.blocks.Keys() {
-		if key.folder == folder {
+		if unwanted(key) {
 			s.blocks.Remove(key)
 		}
 	}
