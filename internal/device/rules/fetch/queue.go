@@ -15,7 +15,7 @@ import (
 var lanes = [...]struct {
 	bytes uint64
 	files int
-}{{32 << 10, 128}, {wire.MaxSmallBytes, 32}, {math.MaxUint64, 3}}
+}{{32 << 10, 128}, {wire.MaxSmallBytes, 32}, {wire.MaxInlineBlockBytes, 8}, {math.MaxUint64, 3}}
 
 // RetryPause is how long a download that failed waits before it is tried again.
 const RetryPause = time.Second
