@@ -187,3 +187,22 @@ led nothing then spent 0.10 cores on such reads, where one had spent 0.33 to 0.3
 **Distance to the floor.** The estimate of the floor is 110 µs. What is left has no peak: deciding 14%, the memtable 12%, scouting 12%, Pebble's log and its fsync 12%, the scheduler 12%, sockets 9%.
 Rounds have a fixed cost: on a quarter of the fleet, at 2,000 commits a second, the three servers used 2.85 cores, and a commit spent 5.4 to 6.3 ms inside one. The next things to try are a log file of our own, written by the
 goroutine that syncs it, and sending followers the leader's writes, which is exact whenever a shard has one round in flight.
+
+## A second look, at the fleet's profile
+
+**Result: a few percent, and within the noise.** At the peak a commit cost 700 µs. By what each sample was for, the profile has no peak:
+
+| % of the three servers | |
+|---|---|
+| 30 | Reading Pebble: scouting 8, the record of damage 4, devices' sightings 3, heads 2, recalled brakes 2, alarms 2 |
+| 19 | Writing it: the memtable 7, flushes and compactions 7, its log 5 |
+| 7 | Decoding entries, nodes and states, each three or four times for an op |
+| 1.4 | Asking each of 24 gateways' selections about each commit |
+
+| Change | Alone |
+|---|---|
+| A replica knows every key of the table of damage, which nearly every commit asked about in vain. The scout asks for a brake with its other absent keys, since a plain `Get` ignores the last level's filters | 871, 845, 773 µs became 854, 776, 748, in alternating runs of 4,000 small saves a second |
+| Followers are listed by folder | Not timed: it needs many gateways |
+
+Nothing else of that size is left that keeps the formats. The large step is still for followers to take the leader's writes: two of the three decidings, about 14%.
+A quarter of these machines' time is the network's, so more cores for the role would do more for the median than any of this.

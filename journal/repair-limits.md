@@ -39,3 +39,18 @@ A plain limiter in the fetch would have done harm, as reading its callers showed
   So it is slow only for spare copies.
 
 A server of the last release names no wait, and is served as before.
+
+## Small blocks came at a tenth of the allowance
+
+Four wiped servers of the reference fleet filled at 14 to 17 MB/s with nothing else to do. Paying for a whole block in advance, and 16 places, both meant that 16 small blocks shared each fsync.
+The holder now tells each block's length, and 64 MiB may be on its way, a block counting as 128 KiB at least. Spare copies go in the large lane, and give way to late saves as 64 KiB at least.
+
+`go test ./internal/blocks -bench Refill`, with syncs of 5 ms, two runs on a busy machine. The allowance is 67 MB/s, and a second of it comes at once.
+
+| MB/s | Before | After |
+|---|---|---|
+| 8 KiB | 6.4, 5.8 | 94, 61 |
+| 64 KiB | 47, 52 | 78, 77 |
+| 1 MiB | 77, 69 | 77, 77 |
+
+Saves beside the second run kept their median of 6 to 7 ms. Their p99 was 14, 15 and 70 ms before, and 24, 17 and 15 after. Reading many blocks in one call was not needed, and would cut the processor time.
