@@ -15,3 +15,10 @@ the connection's watchdog, the gateway's beat, and the looks for held files, dam
 
 A shell that waits in `read` with a file open behind it is still looked at every 10 ms. Backing off there would miss a step that fails without writing, and such a file is held today.
 Hearing forks only while the mount is busy was no option: the fork that matters comes before the first call.
+
+## Pollers that doze
+
+A trace of 20 idle seconds had about three events a second, and each costs eight wake-ups, most of them Go's monitor thread. A shared tick for the three looks gains nothing, since they already fire together.
+Now each waits for a change in the core, or for an upload, once it has found nothing, and for 10 s at most.
+
+Side by side at a load of 200, 28 and 30 wake-ups a second became 15 and 22. The aim is 20. What is left is the gateway's beat, news of other programs' exits, and the look at the heap.

@@ -1,0 +1,95 @@
+# Bulk work in the mount: what trimming gains
+
+## The problem
+
+Unpacking 10,000 files of 4 KiB took four times as long as on [a file system that does nothing](mount-floor/memory.c), and five times until a colleague had read them. The aim is twice.
+One goroutine answers the kernel, and does some 450 µs of bookkeeping for each file while the program waits. **Trimming took about a sixth off that. Only [the intake](intake.md) reaches the aim, and it is not merged.**
+
+Times are from a 32-core virtual machine that ran nothing else, though its host did: one build's runs differ by up to 45%. Each is a demo's two devices and servers on one ext4 disk, with the builds taking turns and every byte compared.
+A pair is *until the program returns / until four readers on the other device have read it all*, in seconds.
+
+| 10,000 files, three runs | Floor | `290fff5c` | Trimmed | With the intake | Goal |
+|---|---|---|---|---|---|
+| Untar | 2.5, 2.6, 2.5 | 9.8/12.7, 11.1/13.8, 9.7/12.6 | 7.7/10.5, 8.3/11.2, 11.1/13.6 | 4.6/7.3, 4.7/7.7, 4.9/8.1 | 4/5 |
+| Eight at once | 1.2, 1.1, 1.1 | 10.4/13.9, 10.4/13.2, 12.0/15.2 | 8.8/11.8, 9.8/12.5, 10.7/13.4 | 4.5/9.4, 4.9/9.6, 5.6/10.4 | 1.4 |
+| `git checkout` of 2,000 | | 1.8, 1.9, 2.1 | 1.7, 1.9, 2.0 | 1.0, 0.9, 1.0 | 0.9 |
+| `rm -rf` | 0.6, 0.6, 0.6 | 4.0, 4.7, 5.0 | 4.6, 4.4, 5.2 | | 0.6 |
+| Read them cached | 0.7, 0.8, 0.7 | 1.9, 1.9, 2.1 | 1.7, 2.0, 2.1 | | 1.0 |
+| A lone save, median ms | | 11.1, 16.8, 14.8 | 10.3, 16.1, 12.2 | | 8 |
+
+The goals were set where the floor's untar took 2.2 s. Not run: 100,000 files, a real source tree, 1 GiB, the first working version and the peers.
+
+## Where the time goes
+
+Processor time in µs for each file of the untar, by `perf`, in two runs of each build. This machine was at a load of about 200. **There the writer gained nothing but its reads of `/proc`,** and the trimmed build was the slower by the clock: 18 s against 16.
+
+| Writing device | Before | After | | Receiving device | Before | After |
+|---|---|---|---|---|---|---|
+| *While the program waits:* ending the previous file | 187, 186 | 194, 200 | | Storing and recording arrivals | 117, 130 | 98, 109 |
+| Create | 120, 134 | 118, 134 | | Serving the first read | 97, 116 | 102, 108 |
+| Write | 88, 91 | 88, 85 | | Durability, links and tidying | 89, 96 | 73, 83 |
+| Reading `/proc` | 62, 62 | 35, 34 | | Making bodies ahead | 23, 19 | 16, 15 |
+| Other requests | 138, 150 | 163, 162 | | Replies and polling | 32, 40 | 34, 39 |
+| Replies and polling | 224, 190 | 192, 180 | | Go's scheduler and collector | 102, 114 | 79, 87 |
+| *Meanwhile:* waiting for `tar`'s end, and queueing | 122, 129 | 127, 134 | | | | |
+| Durability, links, tidying and bodies | 104, 145 | 141, 161 | | | | |
+| Sending, and hearing back | 87, 90 | 99, 98 | | | | |
+| Go's scheduler and collector | 270, 264 | 295, 295 | | | | |
+| **All** | 1,426, 1,468 | 1,477, 1,512 | | **All** | 476, 534 | 417, 459 |
+
+The reader also waits for the core's lock: 100 µs a file in an untar, and 85 to 120 in `rm -rf`. No function of ours is over 3% by itself.
+
+After `tar` ends, the first file shows elsewhere in 0.2 s and the last in 2.0. That is the writer's lock again: queueing, sending and hearing back take 130 to 180 µs a file in turn. Reading them all takes 1.4 s more.
+
+## Each change alone
+
+5,000 files, in three rounds. Each figure is the build with all changes over the build without that one. "Export" is a program that writes the files and stays alive. Ratios within 0.1 of 1 are noise unless all three agree.
+
+| Change | Measured by | Ratios | |
+|---|---|---|---|
+| A long burst's commits leave up to 50 ms apart, not 10 | Servers' processor time, export | 0.61, 0.62, 0.67 | Kept. Until readable: 0.86, 0.88, 0.95 |
+| One read of `/proc` for each file | Untar, until it returns | 0.87, 0.88, 0.95 | Kept |
+| An arrival is recorded with its bytes | Receiver's processor time, export; untar | 0.56, 0.64, 0.63; 0.77, 0.85, 0.77 | Kept |
+| Absent names are remembered, a name's digits meet no regular expression, and notes omit empty fields | Untar, until it returns | 0.93, 1.02, 1.03 | Kept, since it is small. **No gain shown.** The profile had promised 30 µs |
+| Reading up to 16 blocks ahead, not 4 | A cold read of 512 MiB | 0.88, 1.14, 1.16 | **Taken back.** It cost the reader a third more processor time. It was tried on loopback only, and with fills still one at a time |
+
+### Commits in a burst
+
+The first idea was a gap that grows with the burst. But a commit also ends short when the next file would not fit, so a backlog of files of 100 and 200 KiB would have waited 50 ms for each.
+Now the gap grows only while each commit holds just the saves of the last gap. Commits of 2 MiB were not built: their updates lose their inline content.
+
+### Looks at a program
+
+Keeping each look for 2 ms is not safe. A writer can close, fail and have its file renamed within that time, and a shell becomes another program between its open and its write.
+So a look serves only for a program that *is making a call*, and so is running, after sixteen calls in a row as the same image. Forks, shells and programs that may not be traced have no such *routine*.
+The look at each close is fresh, and the release that follows it at once counts the program as busy, so every verdict on an end rests on a fresh look.
+
+All of the Finished rule's stories are played again for a program in a routine. That found two mistakes at once: a handler that is set only for the write, and a fork's origin.
+
+One thing is no longer seen. A program in a routine may make a new file its standard error, keep the first descriptor too, and give the file no log's name and no `O_APPEND`. If it is then killed, that file counts as unfinished and not as a log.
+
+At first a look served for 2 ms and calls had to be 5 ms apart. Eight writers never came so close, so these are now 10 and 20.
+
+### Arrivals
+
+An update's whole files are stored before its transaction, which then runs the usual beginning and end of a download for each. So no rule is written twice, and a body that nothing takes is garbage.
+Devices with a budget, with files on demand or with little room go the old way.
+
+| Counts, guarded in `files/costs_test.go` | Before | Now | Aim |
+|---|---|---|---|
+| Times that an arrival's entry is written | 4 | 3: as it arrives, once durable, once tidied | 1 |
+| A save's | 5 to 8 | The same | 2 |
+| Fsyncs of a lone arrival that is read at once | 8 or 9 | 7 | 2 |
+
+## Weighed, and not built
+
+| Idea | Worth | What stands in the way |
+|---|---|---|
+| No record at the first write | 13 µs | Recovery goes by the writer's name and the kind of edit that it stores |
+| No record on tidying | 12 to 18 µs on each device, in the background | The entry's naming its version is what saves a body from a journal that has rotted |
+| Two fsyncs for an arrival | Nothing for the reader, whose five overlap but for the witness | Body, directory, journal, index and witness are five files. Two needs the bytes in the index's frame, and so a new format. Two more are the mirror's, which could go if its mark came with the arrival and a round's own rows began no round |
+| Looking at a copier only for its latest file | 20 µs under the lock | Built and dropped: `vouch wait` sleeps until the last look, which went from 0.5 s to 2 |
+| Notes written without `encoding/json` | 25 µs, and a ninth of all allocation | A second encoder for one format |
+| Ending the previous file on another goroutine | [A tenth at most](device-speed.md#small-files) | Two thirds of it holds the lock |
+
+Together these are under a tenth. `rm -rf` is the worst gap, at eight times the floor: 105 µs in the handler, as much again waiting for the lock, and a sync of the index for each commit.
