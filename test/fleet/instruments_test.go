@@ -30,6 +30,7 @@ saves = { per_second = 5, sizes = [{ bytes = %d, weight = 1 }], kinds = { create
 func TestContentThatComesLongAfterItsNewsBreaksPromiseFour(t *testing.T) {
 	// Updates come at once but bare, and a device's first fetch takes 14 s.
 	const get = "func (c *Client) Get(ctx context.Context, request *wire.GetBlockRequest, size int) (*wire.Block, error) {"
+	const served = "vouch_gateway_served_bytes_total{source="
 	binary := build(t,
 		edit{"internal/link/subscribe.go", "update.Revisions, update.After = fresh, s.cursor", "update.Revisions, update.After = fresh, s.cursor; update.Blocks = nil"},
 		edit{"internal/link/calls.go", get, get + " firstFetch();"},
@@ -46,7 +47,7 @@ func TestContentThatComesLongAfterItsNewsBreaksPromiseFour(t *testing.T) {
 				require.Equal(t, bytes > check.SmallFile, r.Late.Large > 0)
 				require.Positive(t, r.Over10s)
 				require.True(t, slices.ContainsFunc(r.Pulses, func(p report.Pulse) bool { return p.Second > 10 && p.Busy > 0 }), "pulses go on through the drain")
-				require.Greater(t, len(r.Rises[`vouch_gateway_step_seconds_count{step="find"}`]), 2, "and so do counters")
+				require.Greater(t, max(len(r.Rises[served+`"cache"}`]), len(r.Rises[served+`"servers"}`])), 2, "and so do counters")
 				require.Zero(t, r.Undelivered)
 				require.Positive(t, r.Timeline[1].Unread+r.Timeline[1].Uncommitted)
 			})
