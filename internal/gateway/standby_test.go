@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
 	"vouch/internal/gateway"
 	"vouch/internal/rpc/rpctest"
@@ -110,13 +111,16 @@ func TestAHomeThatWasOnlyBusyCostsNoHandshakeToReturnTo(t *testing.T) {
 func TestAGatewayThatWasCutOffServesAgainOnceThatIsMended(t *testing.T) {
 	rpctest.Simulate(t, func(t *testing.T) {
 		m := startTeam(t, 2)
-		cut := m.gateways[1]
+		cut, pinned := m.gateways[1], m.join("pinned", wire.Permission_WRITE, 1)
 		cut.upstream.stall(func(string) bool { return true })
+		var stuck errgroup.Group // Its block stands still, as it would on a path that crawls.
+		stuck.Go(func() error { return pinned.commit(m.ctx, pinned.create(random(1000))) })
 		require.NoError(t, m.saveEverywhere(1, 1000).Wait())
 		time.Sleep(5 * time.Second)
 		require.Equal(t, 1, m.gateways[0].count("homes"))
 		cut.upstream.stalled.Store(nil)
 		time.Sleep(6 * time.Second)
 		require.Equal(t, 2, m.gateways[0].count("homes"))
+		require.NoError(t, stuck.Wait())
 	})
 }
