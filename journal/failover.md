@@ -1,0 +1,84 @@
+# Failing over without a collapse
+
+**Problem.** At full size, losing a zone stopped commits for minutes after every server was back. [docs/homes.md](../docs/homes.md) and
+[the protocol](../docs/protocol.md#moving-to-another-gateway) say what was built.
+
+**The cause,** from profiles of `290fff5c` on the reference fleet:
+
+1. A zone is 80,000 connections, and each hello read its access from the one control leader, which managed 4,000 a second.
+2. After a change of leader, each of those 50,000 waiting calls vetted the leader by itself.
+3. The lease was renewed on the same connection, so leases lapsed, and gateways refused hellos after the handshake.
+4. A refused device went straight on to the next gateway. That made 30,000 handshakes a second, half of all gateways' processor time, for one greeting in fifty.
+
+We had suspected the search for twins and `EverythingChanged`. The second never fires in a failover, and the first was small beside the handshakes.
+The small copy of the collapse had pointed at scattered members, which is what remained once this loop was broken.
+
+## On the reference fleet
+
+`zone-loss.toml`, one run each, **each on another set of machines,** and with other changes to admission between them. So they show kinds of behaviour, and are no fair comparison.
+
+| Build | Result |
+|---|---|
+| `290fff5c` | Collapse from the silent zone on. Half of the devices had no gateway |
+| With the first five rows below (`6f24821e`) | The slow and the silent zone were survived at over 6,000 ops a second. At the wipe commits stopped for 25 s, because a second metadata server wrongly rebuilt itself |
+| With standbys, lazy moves and resting in one step | No stop: never under 2,300 ops a second. But it did not return to 8,000, and the median arrival took 20 s at the end. Two gateways and a metadata server had 40 to 60% stolen |
+
+## Each change by itself
+
+The fleet could not be played once for each, so these are counts from the test that fails without the change.
+
+| Change | Before | After |
+|---|---|---|
+| Silent homes leave together | 12 of 36 took 125 s | One step, after 15 s and now 4 s |
+| Each of a folder's homes is drawn by itself | 1.41 moves for each needed one, by an earlier count | Under 1.25 |
+| The lease has its own connection, and unread bytes are no silence | No renewal while a shard's events go unread; a busy reader hung up on its peer | Renewed; kept |
+| Access is read in batches, a leader is vetted once, and folders' members are remembered | A call for each device, and up to one more. 143 to 177 µs each, at both ends together | Under 20 calls for 2,000 devices. 48 to 58 µs |
+| Handshakes are spaced, and a refused hello is repeated on its connection | 448 handshakes from 24 devices in an outage of 20 s | At most 144 |
+| A crowd's hellos share the search for twins | 11 calls for each hello, on 12 gateways | Under 0.25, at 2,000 hellos a second |
+| A standby for each home | Members on their own main connections | One gateway, in another zone |
+| Quiet folders move within a minute | Every member dials at once | A thirtieth of them in the first 2 s |
+| A silent connection is kept, and only its calls are given up | A handshake for each return | None |
+| Shared lateness moves nobody | Half the gateways late: all of those sent everyone away after 5 s | None do |
+| A cut is no crawl | A mended zone sent devices away for 40 s more | It serves within 6 s |
+| Late answers from peers count | A gateway on 1 Mbit kept its readers for 21 s | 6 s |
+| A device on a "slow link" tries one other gateway | 16 to 19 s for each save of 900 kB | Under 3 s |
+
+## Choices
+
+| Question | Chosen | Rejected |
+|---|---|---|
+| A hello while the lease is out | Refused at once, and asked again on the same connection | Holding it at the gateway. The device could not say why it is offline, and old gateways would still refuse |
+| Finding twins | All gateways are asked, in shared batches | One registrar by hash forgets everything just when a zone goes. Letting a known instance in first lets both copies commit for a moment |
+| When to dial a standby | At once only for a folder with two updates in 10 s, or a commit in line | Always: two zones then need more connections than their gateways have files. Lazily from the very start: the handshakes would land in the peak |
+| Who paces moves | Each device, by its folder's traffic | The gateways' 600 arrivals a second, which split every busy folder for up to 18 s |
+| Slow or only busy | By the processor time that a late gateway got | By its work, as before: see below |
+| Priority for the lease's goroutine | None | Polling its socket from a timer would jump Go's run queue. The profiles showed no run queue that long |
+
+## Wrong guesses
+
+**Resting by lateness flapped.** We let all gateways that were 600 ms late rest at once, up to a third. The planner then changed its table 35 times in 130 s.
+Resting eight made some of the other sixteen late; "work" counts deliveries, and so falls at a gateway that is overloaded; and one failure ended all rests, which began again a second later.
+The runs' own figures gave a better sign. Starved gateways that were saturated got 0.7 to 1.1 cores against a median of 0.9, and healthy ones that were overloaded got 1.7 to 2.0.
+That rule, and the two below, were made from that run's figures and tested in models. The run above did not have them.
+
+**Commits stayed behind.** A folder went home, but its commit kept its place in the stand-in's line, which was by then 50 to 100 s long.
+
+**A quarter of a gateway's files were kept for large transfers,** which used about 200 of those 4,500, while thousands of connections a second were refused.
+
+**A quick download was to prove a link wide,** and so end its "slow" state. That freed one reader in three. The others had gone back to the slow home and clogged again, and made no download afterwards.
+
+## Deleted
+
+A device's strikes, spells, patience and settling. Leaving after a second of failed calls. Advice to move for balance. Paced arrivals. The pause between failed homes' leaving, and two special cases for a gateway that nobody answers.
+An open connection is now left for three reasons: it is silent, it is clogged, or its gateway says so.
+
+## Left
+
+- **Shares, not rests.** A gateway at a third of its speed should keep a third of its folders. Give each a share in the table, send a folder to its standby if its hash is above that,
+  and set the share from work done while saturated. Rests, their growth and `recall` then go, and a zone can return by steps.
+- **One verdict.** A gateway still judges itself (`gateway/leaving`), and the planner only adopts that. Crawls and late events could be lag in the report, leaving `leaving` only the case of a gateway that is cut off.
+- **Idle main connections never move.** After two faults some gateways had 12,000 and the returned zone 900. They cost only files, but a full gateway should ask them to go before it refuses a home's members.
+- **Two zones of the reference fleet do not carry the peak** when an eighth is stolen: they were over 90% busy, with two to three relays a commit. `cluster status` does not say so yet.
+- **Raft's beats share a connection with its entries,** and a shard's beats with its events. Neither was seen to matter.
+- **A subscription that waits for the lease asks every 100 ms.** It should be woken.
+- The search for twins still moves bytes in proportion to devices times gateways, and waits up to 1.5 s for a slow gateway.
