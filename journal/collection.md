@@ -93,3 +93,22 @@ with the same excess, and none of 25 once `admin gc` ended a padded pack.
 
 Truncating the open file would have saved a pack, but the fsync after it could swallow an error that a group of records
 still has to hear. Routine collection leaves the padding, which is there to be used.
+
+## Side by side
+
+`fsck` asked every server about every block, a page at a time, and `gc` visited servers in turn. So neither got faster with more servers, and `fsck` got slower.
+
+| Option | Verdict |
+|---|---|
+| Each block server checks its own copies | Not built. Only the shard's list shows a block of which no copy is left, and counting copies needs all three answers in one place |
+| **The command asks a block's three homes, and the others only if those are not well** | Chosen. On 4 servers and on 40 a block costs 128 and 132 bytes of questions, where it cost 170 and 1,700 |
+
+Their processor time for 20,000 blocks was 0.7 and 1.6 s. That includes what 40 servers use at rest, which was not taken out.
+
+A round of `fsck` now has enough blocks to fill every server's eight calls, and four shards go at once. `gc` lists up to 64 servers at once, and rewrites packs on a third of them, by zone.
+A bad stray copy of a healthy block is no longer counted. Its own server's scrub finds it.
+
+**A trap.** `condemn` asked which blocks were unreferenced and then looked up the round's floor. Alone that is safe. Side by side, another may raise the floor
+in between, and the answer is then older than the floor that it is deleted under. It now takes the floor first.
+
+The bookmark moves only while all is well, so a run that goes on reports no fault that it has not seen itself.

@@ -202,7 +202,7 @@ func (a *Admin) forgetRevoked(ctx context.Context, names []string) error {
 
 // Collector collects and checks blocks as this administrator.
 func (a *Admin) Collector() collect.Collector {
-	return collect.Collector{Meta: a.Meta, Blocks: a.Blocks, Cache: a.collectCache}
+	return collect.Collector{Meta: a.Meta, Blocks: a.Blocks, Cache: a.collectCache, SideBySide: true}
 }
 
 func (a *Admin) collectCache(ctx context.Context, cache *wire.Server, request *wire.CacheCollection) error {

@@ -69,7 +69,7 @@ func TestAnAbsentNodeGoesInTimeAndADeletedFolderAfter90Days(t *testing.T) {
 		kept int
 	}{{89, 1}, {2, 0}} {
 		pass(after.days * day)
-		_, err := a.Collect(ctx, 0)
+		_, err := a.Collect(ctx, 0, nil)
 		require.NoError(t, err)
 		files, err := a.Meta.Snapshot(ctx, &wire.SnapshotRequest{Folder: folder.Id})
 		require.NoError(t, err)

@@ -218,7 +218,7 @@ func randomID() []byte {
 }
 
 // Collect runs one whole collection, and erases what was purged. The uploads that it takes stop counting against their folders' quotas.
-func (a *Admin) Collect(ctx context.Context, grace time.Duration) (collect.Report, error) {
+func (a *Admin) Collect(ctx context.Context, grace time.Duration, bookmark *collect.Bookmark) (collect.Report, error) {
 	all, err := a.Meta.Usage(ctx, &wire.UsageRequest{})
 	if err != nil && rpc.CodeOf(err) != rpc.Invalid { // A server that lacks the call has no quotas.
 		return collect.Report{}, err
@@ -241,7 +241,9 @@ func (a *Admin) Collect(ctx context.Context, grace time.Duration) (collect.Repor
 			return collect.Report{}, err
 		}
 	}
-	report, err := a.Collector().Whole(ctx, grace)
+	collector := a.Collector()
+	collector.Bookmark = bookmark
+	report, err := collector.Whole(ctx, grace)
 	report = report.Plus(erased)
 	report.Unerased = erased.Unreachable
 	return report, err

@@ -27,6 +27,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"vouch/internal/blocks/placement"
 	"vouch/internal/identity"
 	"vouch/internal/meta/metaclient"
@@ -66,6 +68,10 @@ type Collector struct {
 	Gone func(server string) bool
 	// Cache, if set, has an office cache drop its own garbage.
 	Cache func(context.Context, *wire.Server, *wire.CacheCollection) error
+	// SideBySide has servers, and shards, taken at the same time.
+	SideBySide bool
+	// Bookmark, if set, lets Whole or Fsck go on from where the last was cut short.
+	Bookmark *Bookmark
 }
 
 // Report is what a collection did.
@@ -99,20 +105,49 @@ func (c Collector) Whole(ctx context.Context, grace time.Duration) (Report, erro
 
 // sweep examines every server's copies, rewrites packs, and has the office caches follow.
 func (r *round) sweep(ctx context.Context) (Report, error) {
-	for _, server := range r.layout.Servers {
-		if err := r.examineAll(ctx, server); err != nil {
-			return r.summary(), err
-		}
+	if err := each(ctx, r.atOnce(serversAtOnce), r.layout.Servers, r.examineAll); err != nil {
+		return r.summary(), err
 	}
-	for _, server := range r.layout.Servers {
+	// Rewriting keeps a disk busy, and a save needs two of its three copies to be prompt.
+	byZone := slices.SortedStableFunc(slices.Values(r.layout.Servers), func(a, b *wire.Server) int { return cmp.Compare(a.Zone, b.Zone) })
+	_ = each(ctx, r.atOnce(len(byZone)/placement.Copies), byZone, func(ctx context.Context, server *wire.Server) error {
 		r.reclaim(ctx, server)
-	}
+		return nil
+	})
 	for _, server := range r.all { // Last, so that none fetches the same again.
 		if r.Cache != nil && server.Role == string(identity.Cache) {
 			r.note(server, r.Cache(ctx, server, &wire.CacheCollection{Folder: r.only, GraceNs: int64(r.grace)}))
 		}
 	}
 	return r.summary(), ctx.Err()
+}
+
+// serversAtOnce bounds the questions that the shards have from one collection.
+const serversAtOnce = 64
+
+func (c Collector) atOnce(most int) int {
+	if !c.SideBySide {
+		return 1
+	}
+	return most
+}
+
+// each ends at the first failure.
+func each[T any](ctx context.Context, atOnce int, items []T, do func(context.Context, T) error) error {
+	if atOnce <= 1 {
+		for _, item := range items {
+			if err := do(ctx, item); err != nil {
+				return err
+			}
+		}
+		return nil
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(atOnce)
+	for _, item := range items {
+		group.Go(func() error { return do(ctx, item) })
+	}
+	return group.Wait()
 }
 
 // round is one collection. It raises each shard's floor at most once, and only
@@ -123,12 +158,16 @@ type round struct {
 	layout *placement.Layout
 	shards []uint32
 	grace  time.Duration
-	only   uint64 // If set, the one folder to collect. Its garbage goes from every server, since full ones leave many copies away from home.
-	erase  uint64 // If set, the same folder. Every pack that has any of its garbage is rewritten.
-	floors map[uint32]floor
-	failed map[string]error // Servers are given up for the rest of the round.
-	slow   sync.Map         // The names of those that have run out of time in a check.
-	report Report
+	only   uint64   // If set, the one folder to collect. Its garbage goes from every server, since full ones leave many copies away from home.
+	erase  uint64   // If set, the same folder. Every pack that has any of its garbage is rewritten.
+	slow   sync.Map // The names of those that have run out of time in a check.
+	probes sync.Map // By name: a channel with a place for each that may be in flight.
+
+	raising chan struct{} // Its one place is taken to raise a floor.
+	mu      sync.Mutex
+	floors  map[uint32]floor
+	failed  map[string]error // Servers are given up for the rest of the round.
+	report  Report
 }
 
 // floor is an epoch that a round has begun, and the history in which it did.
@@ -145,12 +184,14 @@ func (c Collector) begin(ctx context.Context, grace time.Duration) (*round, erro
 	}
 	return &round{
 		Collector: c, all: cluster.Servers, layout: placement.New(cluster), shards: metaclient.Shards(cluster), grace: grace,
-		floors: map[uint32]floor{}, failed: map[string]error{},
+		raising: make(chan struct{}, 1), floors: map[uint32]floor{}, failed: map[string]error{},
 	}, nil
 }
 
 // summary returns what the round has done so far.
 func (r *round) summary() Report {
+	r.mu.Lock()
+	defer r.mu.Unlock()
 	report := r.report
 	report.Unreachable = append([]string{}, slices.Sorted(maps.Keys(r.failed))...)
 	return report
@@ -196,8 +237,8 @@ func (r *round) examine(ctx context.Context, holder string, keys []wire.BlockKey
 			return err
 		}
 	}
-	r.report.Examined += uint64(len(keys))
-	if err := r.failed[holder]; err != nil {
+	r.count(&r.report.Examined, uint64(len(keys)))
+	if err := r.failure(holder); err != nil {
 		return errors.Join(errHolder, err)
 	}
 	return nil
@@ -206,7 +247,7 @@ func (r *round) examine(ctx context.Context, holder string, keys []wire.BlockKey
 var errHolder = errors.New("the server that holds the blocks did not answer")
 
 func (r *round) examineAll(ctx context.Context, server *wire.Server) error {
-	for request := (&wire.ListBlocksRequest{}); r.failed[server.Name] == nil; {
+	for request := (&wire.ListBlocksRequest{After: r.Bookmark.at(server.Name).After}); r.failure(server.Name) == nil; {
 		reply, err := r.Blocks.List(ctx, server, request)
 		keys := wire.SplitKeys(reply.GetKeys())
 		if r.note(server, err); len(keys) == 0 {
@@ -216,6 +257,9 @@ func (r *round) examineAll(ctx context.Context, server *wire.Server) error {
 			return err
 		}
 		request = &wire.ListBlocksRequest{After: keys[len(keys)-1].Append(nil)}
+		if len(r.summary().Unreachable) == 0 {
+			r.Bookmark.move(server.Name, place{After: request.After})
+		}
 	}
 	return nil
 }
@@ -230,19 +274,27 @@ func (r *round) collect(ctx context.Context, shard uint32, keys []wire.BlockKey,
 		if err != nil {
 			return false, fmt.Errorf("find the garbage in shard %d: %w", shard, err)
 		}
-		for _, server := range r.present() {
-			request := &wire.DeleteBlocksRequest{Floor: raised.epoch, History: raised.mark, GraceNs: int64(r.grace)}
-			for _, key := range garbage {
-				if r.only != 0 || server.Name == holder || placement.Has(r.layout.Homes(placement.PartitionOf(key.Hash)), server.Name) {
-					request.Keys = key.Append(request.Keys)
-				}
+		doomed, present := map[string][]byte{}, r.present()
+		for _, key := range garbage {
+			homes := r.layout.Homes(placement.PartitionOf(key.Hash))
+			if r.only != 0 {
+				homes = present
 			}
-			if len(request.Keys) > 0 && r.failed[server.Name] == nil {
+			for _, server := range homes {
+				doomed[server.Name] = key.Append(doomed[server.Name])
+			}
+			if holder != "" && !placement.Has(homes, holder) {
+				doomed[holder] = key.Append(doomed[holder])
+			}
+		}
+		for _, server := range present {
+			request := &wire.DeleteBlocksRequest{Floor: raised.epoch, History: raised.mark, GraceNs: int64(r.grace), Keys: doomed[server.Name]}
+			if len(request.Keys) > 0 && r.failure(server.Name) == nil {
 				reply, err := r.Blocks.Delete(ctx, server, request)
 				r.note(server, err)
-				r.report.DeletedCopies += reply.GetCopies()
+				r.count(&r.report.DeletedCopies, reply.GetCopies())
 			}
-			told = told && (len(request.Keys) == 0 || r.failed[server.Name] == nil)
+			told = told && (len(request.Keys) == 0 || r.failure(server.Name) == nil)
 		}
 	}
 	return told, nil
@@ -250,9 +302,28 @@ func (r *round) collect(ctx context.Context, shard uint32, keys []wire.BlockKey,
 
 // condemn returns the keys that were unreferenced after the floor was raised.
 func (r *round) condemn(ctx context.Context, shard uint32, keys []wire.BlockKey) (garbage []wire.BlockKey, raised floor, err error) {
-	garbage, err = r.Meta.Unreferenced(ctx, shard, keys)
-	if raised = r.floors[shard]; err != nil || len(garbage) == 0 || raised.epoch != 0 {
+	raised = r.floorOf(shard) // Before the question, since another may raise it meanwhile.
+	if garbage, err = r.Meta.Unreferenced(ctx, shard, keys); err != nil || len(garbage) == 0 || raised.epoch != 0 {
 		return garbage, raised, err
+	}
+	if raised, err = r.raise(ctx, shard); err != nil {
+		return nil, raised, err
+	}
+	garbage, err = r.Meta.Unreferenced(ctx, shard, garbage)
+	return garbage, raised, err
+}
+
+func (r *round) floorOf(shard uint32) floor {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.floors[shard]
+}
+
+func (r *round) raise(ctx context.Context, shard uint32) (raised floor, err error) {
+	r.raising <- struct{}{}
+	defer func() { <-r.raising }()
+	if raised = r.floorOf(shard); raised.epoch != 0 {
+		return raised, nil
 	}
 	steps := 1
 	if r.erase != 0 { // No stamp may spare purged bytes.
@@ -260,24 +331,24 @@ func (r *round) condemn(ctx context.Context, shard uint32, keys []wire.BlockKey)
 	}
 	for range steps {
 		if raised.epoch, err = r.Meta.RaiseFloor(ctx, shard); err != nil {
-			return nil, raised, err
+			return raised, err
 		}
 	}
-	if raised.mark, err = r.Meta.Mark(ctx, shard); err != nil {
-		return nil, raised, err
+	if raised.mark, err = r.Meta.Mark(ctx, shard); err == nil {
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		r.floors[shard] = raised
 	}
-	r.floors[shard] = raised
-	garbage, err = r.Meta.Unreferenced(ctx, shard, garbage)
-	return garbage, raised, err
+	return raised, err
 }
 
 func (r *round) reclaim(ctx context.Context, server *wire.Server) {
-	for request := (&wire.ReclaimRequest{Erase: r.erase}); r.failed[server.Name] == nil; {
+	for request := (&wire.ReclaimRequest{Erase: r.erase}); r.failure(server.Name) == nil; {
 		reply, err := r.Blocks.Reclaim(ctx, server, request)
 		if err == nil && r.erase != 0 && reply.Erased == nil {
 			err = errors.New("it has yet to be upgraded")
 		}
-		r.report.FreedBytes += reply.GetFreedBytes()
+		r.count(&r.report.FreedBytes, reply.GetFreedBytes())
 		if r.note(server, err); !reply.GetMore() {
 			return
 		}
@@ -287,6 +358,20 @@ func (r *round) reclaim(ctx context.Context, server *wire.Server) {
 
 func (r *round) note(server *wire.Server, err error) {
 	if err != nil {
+		r.mu.Lock()
+		defer r.mu.Unlock()
 		r.failed[server.Name] = cmp.Or(r.failed[server.Name], err)
 	}
+}
+
+func (r *round) failure(server string) error {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.failed[server]
+}
+
+func (r *round) count(total *uint64, more uint64) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	*total += more
 }

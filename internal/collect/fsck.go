@@ -2,6 +2,7 @@ package collect
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -18,6 +19,8 @@ const (
 	fsckBatch, slowBatch = 64, 2
 	// fsckCalls is how many are in flight to each server, to keep its disk busy.
 	fsckCalls = 8
+	// shardsAtOnce keeps the disks busy while one shard's blocks are listed, or wait for their slowest server.
+	shardsAtOnce = 4
 	// turnWait is how long a fetch waits for the limit on repair's bandwidth before it asks again.
 	turnWait = 5 * time.Second
 	// thirdCopyTime is allowed for a copy that was still in flight.
@@ -65,8 +68,11 @@ type finding struct {
 }
 
 func (f *finding) holders() (servers []*wire.Server) {
-	for _, server := range f.layout.Servers {
-		if f.copies[server.Name] == wire.CopyState_GOOD {
+	good := f.count(wire.CopyState_GOOD)
+	for _, server := range f.layout.Order(placement.PartitionOf(f.key.Hash)) {
+		if len(servers) == good {
+			break
+		} else if f.copies[server.Name] == wire.CopyState_GOOD {
 			servers = append(servers, server)
 		}
 	}
@@ -86,7 +92,7 @@ func (f *finding) healthy() bool {
 	return f.count(wire.CopyState_GOOD) >= placement.Copies && f.count(wire.CopyState_BAD) == 0 && f.layout.Safe(f.holders())
 }
 
-// Fsck reads every copy of every retained block from the medium. With repair it
+// Fsck reads every retained block from the medium of each of its homes, and of every server unless all is well there. With repair it
 // heals what it can, from other servers or from devices, and reports the rest.
 func (c Collector) Fsck(ctx context.Context, repair bool) (Health, error) {
 	r, err := c.begin(ctx, 0)
@@ -94,38 +100,72 @@ func (c Collector) Fsck(ctx context.Context, repair bool) (Health, error) {
 		return Health{}, err
 	}
 	var health Health
-	for _, shard := range r.shards {
-		for after, more := (wire.BlockKey{}), true; more; {
-			var keys []wire.BlockKey
-			if keys, more, err = c.Meta.Retained(ctx, shard, after); err != nil {
-				return health, fmt.Errorf("list the blocks of shard %d: %w", shard, err)
-			} else if len(keys) == 0 {
-				break
-			}
-			sick, err := r.check(ctx, shard, keys, repair)
-			if err == nil && len(sick) > 0 {
-				sick, err = r.stillRetained(ctx, shard, after, sick)
-			}
+	_ = each(ctx, r.atOnce(serversAtOnce), r.layout.Servers, func(ctx context.Context, server *wire.Server) error { // One may be home to no block.
+		_, err := r.Blocks.Probe(ctx, server, &wire.ProbeRequest{})
+		r.note(server, err)
+		return nil
+	})
+	err = each(ctx, r.atOnce(shardsAtOnce), r.shards, func(ctx context.Context, shard uint32) error { return r.checkShard(ctx, shard, repair, &health) })
+	health.Unreachable = r.summary().Unreachable
+	return health, cmp.Or(err, ctx.Err())
+}
+
+// checkShard moves the bookmark only while all is well, so that whatever is reported has been seen in this run.
+func (r *round) checkShard(ctx context.Context, shard uint32, repair bool, health *Health) error {
+	name, after := fmt.Sprint("shard ", shard), wire.BlockKey{}
+	at := r.Bookmark.at(name)
+	if r.count(&health.Blocks, at.Blocks); len(at.After) == wire.BlockKeySize {
+		after = wire.ReadKey(at.After)
+	}
+	for more, isWell := true, true; more; {
+		var keys []wire.BlockKey
+		// Each server is to have whole batches, however many there are.
+		for from := after; more && len(keys)*placement.Copies <= len(r.layout.Servers)*fsckBatch*fsckCalls; from = keys[len(keys)-1] {
+			page, goesOn, err := r.Meta.Retained(ctx, shard, from)
 			if err != nil {
-				return health, err
+				return fmt.Errorf("list the blocks of shard %d: %w", shard, err)
+			} else if keys, more = append(keys, page...), goesOn && len(page) > 0; len(keys) == 0 {
+				return nil
 			}
-			for _, f := range sick {
-				health.count(f)
-			}
-			health.Blocks, after = health.Blocks+uint64(len(keys)), keys[len(keys)-1]
+		}
+		sick, err := r.check(ctx, shard, keys, repair)
+		if err == nil && len(sick) > 0 {
+			sick, err = r.stillRetained(ctx, shard, after, sick)
+		}
+		if err = cmp.Or(err, ctx.Err()); err != nil {
+			return err
+		}
+		r.mu.Lock()
+		for _, f := range sick {
+			health.count(f)
+		}
+		health.Blocks, after = health.Blocks+uint64(len(keys)), keys[len(keys)-1]
+		r.mu.Unlock()
+		if isWell = isWell && len(sick) == 0; isWell {
+			at = place{After: after.Append(nil), Blocks: at.Blocks + uint64(len(keys))}
+			r.Bookmark.move(name, at)
 		}
 	}
-	health.Unreachable = r.summary().Unreachable
-	return health, ctx.Err()
+	return nil
 }
 
 // check returns the blocks among keys that are not healthy.
 func (r *round) check(ctx context.Context, shard uint32, keys []wire.BlockKey, repair bool) ([]*finding, error) {
 	sick := make([]*finding, len(keys))
+	atHome := map[*wire.Server][]*finding{}
 	for i, key := range keys {
 		sick[i] = &finding{key: key, copies: map[string]wire.CopyState{}, layout: r.layout}
+		for _, home := range r.layout.Homes(placement.PartitionOf(key.Hash)) {
+			atHome[home] = append(atHome[home], sick[i])
+		}
 	}
-	r.ask(ctx, sick, r.Blocks.Probe, 0, func(*finding, string) bool { return true })
+	r.put(ctx, atHome, r.Blocks.Probe, 0)
+	if sick = slices.DeleteFunc(sick, (*finding).healthy); len(sick) > 0 {
+		r.ask(ctx, sick, r.Blocks.Probe, 0, func(f *finding, server string) bool {
+			_, isAsked := f.copies[server]
+			return !isAsked
+		})
+	}
 	if sick = slices.DeleteFunc(sick, (*finding).healthy); len(sick) == 0 {
 		return nil, nil
 	}
@@ -136,7 +176,7 @@ func (r *round) check(ctx context.Context, shard uint32, keys []wire.BlockKey, r
 		}
 		r.heal(ctx, sick, epoch)
 	}
-	if len(r.failed) == 0 {
+	if len(r.summary().Unreachable) == 0 {
 		time.Sleep(thirdCopyTime)
 	}
 	// Without repair a bad copy stays in the report, even if its server has healed it since.
@@ -204,15 +244,22 @@ func (r *round) ask(ctx context.Context, findings []*finding, call prober, stamp
 	questions := map[*wire.Server][]*finding{}
 	for _, server := range r.layout.Servers {
 		for _, f := range findings {
-			if r.failed[server.Name] == nil && wanted(f, server.Name) {
+			if wanted(f, server.Name) {
 				questions[server] = append(questions[server], f)
 			}
 		}
 	}
+	r.put(ctx, questions, call, stamp)
+}
+
+func (r *round) put(ctx context.Context, questions map[*wire.Server][]*finding, call prober, stamp uint64) {
 	var mu sync.Mutex
 	var calls sync.WaitGroup
 	defer calls.Wait()
 	for server, all := range questions {
+		if r.failure(server.Name) != nil {
+			continue
+		}
 		batches := make(chan []*finding, len(all)/fsckBatch+1)
 		for some := range slices.Chunk(all, fsckBatch) {
 			batches <- some
@@ -242,6 +289,12 @@ type prober func(context.Context, *wire.Server, *wire.ProbeRequest) (*wire.Probe
 
 // probe does not take a slow disk for a dead server, whose good copies would count as missing.
 func (r *round) probe(ctx context.Context, call prober, server *wire.Server, keys []wire.BlockKey, stamp uint64) (states []wire.CopyState, _ error) {
+	places, _ := r.probes.LoadOrStore(server.Name, make(chan struct{}, fsckCalls))
+	places.(chan struct{}) <- struct{}{}
+	defer func() { <-places.(chan struct{}) }()
+	if err := r.failure(server.Name); err != nil {
+		return nil, err
+	}
 	for len(keys) > 0 {
 		n := len(keys)
 		if _, slow := r.slow.Load(server.Name); slow {

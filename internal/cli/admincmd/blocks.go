@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"path/filepath"
 	"strings"
 	"time"
 
@@ -27,10 +28,12 @@ func gcCommand() *cobra.Command {
 	return long(cmd, func(ctx context.Context, admin *cluster.Admin, _ []string) error {
 		defer showElapsed(cmd, "Collecting")()
 		admin.Meta.GiveUpAfter(answerTimeout)
-		report, err := admin.Collect(ctx, *grace)
+		bookmark := openBookmark(cmd, admin, grace.String())
+		report, err := admin.Collect(ctx, *grace, bookmark)
 		if err != nil {
 			return err
 		}
+		bookmark.End()
 		if warnUnreachable(cmd, report.Unreachable); len(report.Unerased) > 0 {
 			cmd.PrintErrf("A purged file's bytes may remain on %s. Run gc again once each is back, and upgraded.\n", strings.Join(report.Unerased, ", "))
 		}
@@ -58,10 +61,13 @@ func fsckCommand() *cobra.Command {
 	return long(cmd, func(ctx context.Context, admin *cluster.Admin, _ []string) error {
 		defer showElapsed(cmd, "Checking")()
 		admin.Meta.GiveUpAfter(answerTimeout)
-		health, err := admin.Collector().Fsck(ctx, *repair)
+		collector := admin.Collector()
+		collector.Bookmark = openBookmark(cmd, admin, "") // It passes only blocks that needed no repair, or have had it.
+		health, err := collector.Fsck(ctx, *repair)
 		if err != nil {
 			return err
 		}
+		collector.Bookmark.End()
 		warnUnreachable(cmd, health.Unreachable)
 		if *asJSON {
 			err = cliutil.PrintJSON(cmd.OutOrStdout(), health)
@@ -76,6 +82,15 @@ func fsckCommand() *cobra.Command {
 		}
 		return err
 	})
+}
+
+func openBookmark(cmd *cobra.Command, admin *cluster.Admin, settings string) *collect.Bookmark {
+	path := filepath.Join(admin.Dir, cmd.Name()+".bookmark")
+	bookmark := collect.OpenBookmark(path, settings)
+	if !bookmark.Began.IsZero() {
+		cmd.PrintErrf("Going on from the run that began at %s. To start again, delete %s.\n", bookmark.Began.Local().Format(time.DateTime), path)
+	}
+	return bookmark
 }
 
 func warnUnreachable(cmd *cobra.Command, servers []string) {
