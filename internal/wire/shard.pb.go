@@ -316,6 +316,7 @@ type LogRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Folder        uint64                 `protobuf:"varint,1,opt,name=folder,proto3" json:"folder,omitempty"`
 	After         *Cursor                `protobuf:"bytes,2,opt,name=after,proto3" json:"after,omitempty"`
+	MaySkip       bool                   `protobuf:"varint,60,opt,name=may_skip,json=maySkip,proto3" json:"may_skip,omitempty"` // The asker would rather take a snapshot, if that is much shorter.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -362,6 +363,13 @@ func (x *LogRequest) GetAfter() *Cursor {
 		return x.After
 	}
 	return nil
+}
+
+func (x *LogRequest) GetMaySkip() bool {
+	if x != nil {
+		return x.MaySkip
+	}
+	return false
 }
 
 type LogReply struct {
@@ -1321,11 +1329,12 @@ const file_shard_proto_rawDesc = "" +
 	"\bdiverged\x18\x96\x01 \x01(\bR\bdiverged\"<\n" +
 	"\bDeferral\x12\x16\n" +
 	"\x06reason\x18\x01 \x01(\tR\x06reason\x12\x18\n" +
-	"\amessage\x18\x02 \x01(\tR\amessage\"I\n" +
+	"\amessage\x18\x02 \x01(\tR\amessage\"d\n" +
 	"\n" +
 	"LogRequest\x12\x16\n" +
 	"\x06folder\x18\x01 \x01(\x04R\x06folder\x12#\n" +
-	"\x05after\x18\x02 \x01(\v2\r.vouch.CursorR\x05after\"t\n" +
+	"\x05after\x18\x02 \x01(\v2\r.vouch.CursorR\x05after\x12\x19\n" +
+	"\bmay_skip\x18< \x01(\bR\amaySkip\"t\n" +
 	"\bLogReply\x12-\n" +
 	"\trevisions\x18\x01 \x03(\v2\x0f.vouch.RevisionR\trevisions\x12\x12\n" +
 	"\x04more\x18\x02 \x01(\bR\x04more\x12%\n" +

@@ -112,10 +112,14 @@ func (c *Core) wakeBlocked(k key) {
 	if waiting := c.blocked[k]; waiting != nil {
 		delete(c.blocked, k)
 		for id := range waiting {
-			if behind, ok := c.incoming[key{k.folder, id}]; ok {
-				c.incoming[key{k.folder, id}] = arrival{seq: behind.seq, since: behind.since}
-			}
-			c.revisit(c.get(key{k.folder, id}))
+			c.wake(key{k.folder, id})
 		}
 	}
+}
+
+func (c *Core) wake(k key) {
+	if behind, ok := c.incoming[k]; ok {
+		c.incoming[k] = arrival{seq: behind.seq, since: behind.since}
+	}
+	c.revisit(c.get(k))
 }

@@ -29,6 +29,7 @@ type folder struct {
 
 	// wasAway holds from a start, a pause or an outage until the ignore rules have been heard.
 	wasAway     bool
+	isPlacing   bool   // What waited for the end of a snapshot is being taken up, a chunk at a time.
 	stopCatchUp func() // Not nil while hearRules runs.
 	moves
 	locks *locks.Table // To read. The core's locks.Guard changes it.

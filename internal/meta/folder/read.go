@@ -3,6 +3,7 @@ package folder
 import (
 	"encoding/binary"
 
+	"vouch/internal/meta/formats"
 	"vouch/internal/meta/kv"
 	"vouch/internal/rpc"
 	"vouch/internal/wire"
@@ -71,7 +72,7 @@ func Log(r kv.Reader, request *wire.LogRequest) (_ *wire.LogReply, err error) {
 	defer kv.Catch(&err)
 	v := view{r, request.Folder}
 	state, last := v.state(), request.After.GetSeq()
-	if !v.continues(state, request.After) {
+	if !v.continues(state, request.After) || request.MaySkip && isMostlyDead(state, last) {
 		return &wire.LogReply{NeedsSnapshot: true}, nil
 	}
 	var p page
@@ -87,20 +88,40 @@ func Log(r kv.Reader, request *wire.LogRequest) (_ *wire.LogReply, err error) {
 	return &wire.LogReply{Revisions: p.revisions, More: last < state.Head.Seq}, nil
 }
 
+// isMostlyDead reports that the log after a position is long, and over twice as long as a snapshot.
+// A device's lookups wait while it takes one of those, so it is never asked to for a small gain.
+func isMostlyDead(state *wire.FolderState, after uint64) bool {
+	const quicklyRead = 20_000
+	return state.Usage != nil && state.Usage.Uncounted == 0 && state.Head.Seq-after > quicklyRead+2*state.Usage.Files
+}
+
+// A snapshot's token ends in one of these, or has one pass for all.
+const (
+	onlyDirectories = "d"
+	onlyOthers      = "f"
+	// nodesPerPage bounds the work for a page, which may then be empty.
+	nodesPerPage = 1 << 18
+)
+
 // Snapshot returns a page of the files that were alive when the first page was
 // read. Retained history serves as the frozen copy, so commits go on meanwhile,
 // nothing is held between pages, and any replica can continue another's.
+// Directories come first, so that a device can place each file as it comes.
 func Snapshot(r kv.Reader, request *wire.SnapshotRequest) (_ *wire.SnapshotReply, err error) {
 	defer kv.Catch(&err)
 	v := view{r, request.Folder}
 	state := v.state()
-	cursor, from := state.Head, uint64(0)
+	const tokenSize = 8 + 8 + wire.IDSize
+	cursor, from, pass := state.Head, uint64(0), ""
+	if shardState(r).Format >= formats.Departures { // Every server that has that format knows such tokens.
+		pass = onlyDirectories
+	}
 	if token := request.Page; len(token) != 0 {
-		if len(token) != 8+8+wire.IDSize {
+		if len(token) < tokenSize || len(token) > tokenSize+1 {
 			return nil, rpc.Errorf(rpc.Invalid, "that is not a page of a snapshot")
 		}
-		from = binary.BigEndian.Uint64(token)
-		cursor = &wire.Cursor{Seq: binary.BigEndian.Uint64(token[8:]), Revision: token[16:]}
+		from, pass = binary.BigEndian.Uint64(token), string(token[tokenSize:])
+		cursor = &wire.Cursor{Seq: binary.BigEndian.Uint64(token[8:]), Revision: token[16:tokenSize]}
 		if !v.continues(state, cursor) {
 			return nil, rpc.Errorf(rpc.NotFound, "the snapshot's position is no longer retained: start again")
 		}
@@ -114,21 +135,26 @@ func Snapshot(r kv.Reader, request *wire.SnapshotRequest) (_ *wire.SnapshotReply
 		reply.Undoings, reply.Recalled = v.undoings(), state.Recalled
 	}
 	var p page
-	kv.Scan(v, v.nodeKey(from), v.table(nodeTag).End(), func(key, value []byte) bool {
+	nodes := 0
+	visit := func(key, value []byte) bool {
 		file := kv.LastNumber(key)
-		if p.full() {
-			reply.NextPage = kv.Key(number(file)).Number(cursor.Seq).Raw(cursor.Revision)
+		if nodes++; p.full() || nodes > nodesPerPage {
+			reply.NextPage = kv.Key(number(file)).Number(cursor.Seq).Raw(cursor.Revision).Raw([]byte(pass))
 			return false
 		}
-		node := kv.Decode[wire.TreeNode](key, value)
-		if node.AliasOf != 0 || node.Deleted && node.Seq <= cursor.Seq {
+		node := kv.Borrow[wire.TreeNode](key, value)
+		if node.AliasOf != 0 || node.Deleted && node.Seq <= cursor.Seq || pass != "" && node.IsDirectory != (pass == onlyDirectories) {
 			return true
 		}
 		if then := v.asOf(file, node, cursor.Seq); then != nil && !then.Deleted {
 			p.add(then)
 		}
 		return true
-	})
+	}
+	if kv.Scan(v, v.nodeKey(from), v.table(nodeTag).End(), visit); reply.NextPage == nil && pass == onlyDirectories {
+		pass = onlyOthers
+		kv.Scan(v, v.nodeKey(0), v.table(nodeTag).End(), visit)
+	}
 	reply.Revisions = p.revisions
 	return reply, nil
 }

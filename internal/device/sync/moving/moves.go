@@ -209,7 +209,7 @@ func (m Moves) Resume(original tree.Key) bool {
 
 // Changed follows each change to an entry, which may be either end of a move.
 func (m Moves) Changed(e tree.File) {
-	if m.isIdle() && !m.ops(e.Key).IsParked { // Its copy's folder may have gone.
+	if m.isIdle() && (!m.Core.IsQueued(e.Key) || m.Core.LastOp(e.Key).State != outbox.Parked) { // Its copy's folder may have gone.
 		return
 	}
 	ops := m.ops(e.Key)
