@@ -28,6 +28,21 @@ before the index knows its file, so it now lends its version to the others first
 
 Stopping a download whose file was replaced could starve a file that is saved more often than it can be fetched. So that never happens twice in a row.
 
+## Edits that cost their bytes
+
+| Change | Before | After |
+|---|---|---|
+| An upload sends an edited block as a splice of its pages, which is not announced. 50 pages of 128 MiB | 104 MiB each way | 0.2 |
+| An edit of a file on demand goes inline. 200 appended lines | 262 MiB up | 0.4 |
+| A recording that grows to 108 MiB while it comes: all of the above | 200 MiB down | 150 |
+| The same, keeping the patches that come during a download | | 152 |
+| The same, with no early upload of a block that an append only completes | | 133 |
+| The same, keeping those patches while the download waits for its prefetch too | | 124 |
+
+I took the late patches for the whole cause, as the report did, and they gained nothing alone: every fourth append ended a block, which was then sent early, announced, and fetched whole.
+
+A deleted file's saves are still sent, since a save that was fsynced and closed is promised to be. `vouch discard` on the deleted path is the order that withdraws them.
+
 ## Walking a tree on demand
 
 `grep -r` waited a round trip for each file. `rules/walk` fetches ahead on credit, so that what is fetched in vain stays within a fifth of what was opened, and 768 KiB.
@@ -47,5 +62,4 @@ Round trips for each file, in the worst of 30 random trees of 1,500 files:
 ## Left
 
 - Blocks in flight are lost, up to eight. A link that never carries one whole still gets nothing.
-- Filling a pinned file in place does not stop when the file is deleted.
 - Equal files of up to 256 KiB each travel.

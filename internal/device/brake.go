@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"syscall"
 	"time"
 
 	"vouch/internal/brake"
@@ -139,6 +140,11 @@ func (d *Device) Discard(ctx context.Context, path string) (decision Decision, _
 // discardOnceStopped is for changes that the servers have yet to judge. A discard that leaves those must not pass for done.
 func (d *Device) discardOnceStopped(ctx context.Context, path string) (files.Discarded, error) {
 	at, unknown := d.locate(path)
+	if _, absent := d.core.Inspect(path); errors.Is(absent, syscall.ENOENT) {
+		if done, err := d.core.DiscardDeleted(ctx, path); done.Files > 0 || err != nil {
+			return done, err
+		}
+	}
 	if unsent, err := d.core.Unsent(ctx, path); unsent == 0 || unknown != nil {
 		return files.Discarded{}, err
 	}

@@ -5,6 +5,7 @@ package splice
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
@@ -105,4 +106,25 @@ func FromFolder(folder uint64, hash wire.Hash, length int) *wire.Splice {
 		Sources:   []*wire.SpliceSource{{Hash: hash[:], Folder: folder}},
 		Stretches: []*wire.Stretch{{Source: 1, Length: uint32(length)}},
 	}
+}
+
+// FromPatch returns the splice that makes a block, whose bytes are given, as a patch does. It is nil if there is no patch, or it has too many ranges.
+func FromPatch(hash wire.Hash, patch *wire.Patch, block []byte) *wire.Splice {
+	if patch == nil || 2*len(patch.Ranges) >= maxStretches {
+		return nil
+	}
+	s, at := &wire.Splice{Hash: hash[:], Sources: []*wire.SpliceSource{{Hash: patch.Base}}}, uint32(0)
+	var fresh []byte
+	for _, r := range append(slices.Clip(patch.Ranges), &wire.Range{Offset: uint32(len(block))}) {
+		if r.Offset > at {
+			s.Stretches = append(s.Stretches, &wire.Stretch{Source: 1, Offset: at, Length: r.Offset - at})
+		}
+		if at = r.Offset + r.Length; r.Length > 0 {
+			s.Stretches = append(s.Stretches, &wire.Stretch{Offset: uint32(len(fresh)), Length: r.Length})
+			fresh = append(fresh, block[r.Offset:at]...)
+		}
+	}
+	packed := blockcodec.Encode(hash, fresh)
+	s.Data, s.Compressed = packed.Data, packed.Compressed
+	return s
 }

@@ -84,6 +84,60 @@ func TestAnInsertionCostsEachLinkLittleMoreThanItsOwnBytes(t *testing.T) {
 	}
 }
 
+func TestEditsInPlaceCostTheirPages(t *testing.T) {
+	t.Parallel()
+	bed := testbed.Start(t, 2)
+	a, b, image := bed.Device(1), bed.Device(2), noise(0, 44<<20)
+	a.Write("image", string(image))
+	edit := func(d testbed.Device, seed byte, offsets ...int) {
+		file, err := os.OpenFile(d.Path("image"), os.O_WRONLY, 0)
+		require.NoError(t, err)
+		for _, offset := range offsets {
+			copy(image[offset:], noise(seed, 4096))
+			_, err = file.WriteAt(image[offset:][:4096], int64(offset))
+			require.NoError(t, err)
+		}
+		require.NoError(t, file.Close())
+	}
+	var everyBlock []int
+	for offset := 8192; offset < len(image); offset += 4 << 20 {
+		everyBlock = append(everyBlock, offset)
+	}
+	require.Less(t, carried(t, bed, "in every block", func() { edit(a, 1, everyBlock...) }), 1<<20)
+	require.True(t, bytes.Equal(image, []byte(b.Read("image"))))
+
+	a.Write("log", string(image[:8<<20-100]))
+	require.Less(t, carried(t, bed, "an append that ends a block", func() { runIn(t, a, "(head -c 200 /dev/urandom; sleep 0.5) >> log") }), 1<<20)
+
+	b.Run("evict", b.Path("image")).OK()
+	require.Less(t, carried(t, bed, "on demand", func() {
+		for i := range byte(4) {
+			edit(b, 2+i, 4096*int(i))
+			b.Wait()
+		}
+	}), 5<<20, "the one block that has to be hashed comes down")
+	require.True(t, bytes.Equal(image, []byte(a.Read("image"))))
+}
+
+func TestAMistakenImportCanBeWithdrawn(t *testing.T) {
+	t.Parallel()
+	bed := testbed.Start(t, 2)
+	a := bed.Device(1)
+	require.Less(t, carried(t, bed, "withdrawn", func() {
+		a.Run("pause").OK()
+		runIn(t, a, "mkdir wrong; for i in a b c; do head -c 5M /dev/urandom > wrong/$i; sync wrong/$i; done")
+		a.Write("wrong/kept", "moved out")
+		require.NotZero(t, a.Run("discard", a.Path("wrong")).Code, "it is still there")
+		runIn(t, a, "mv wrong/kept .; rm -r wrong")
+		a.Run("discard", a.Path("wrong")).OK()
+		a.Run("resume").OK()
+	}), 1<<20)
+	require.Equal(t, "moved out", bed.Device(2).Read("kept"))
+	var aside []struct{}
+	a.Run("quarantine", "list", "--json").JSON(&aside)
+	require.Len(t, aside, 3)
+}
+
 func TestAnInsertionIntoACopyOrBeforeARestartCostsLittleToo(t *testing.T) {
 	t.Parallel()
 	bed := testbed.Start(t, 2)

@@ -69,6 +69,7 @@ func discardCommand() *cobra.Command {
 		Short: "Quarantine a held or braked file, or all in a directory, and go back to the last save",
 		Long: `Quarantine a held or braked file, or all in a directory, and go back to the last save.
 A deletion that the brake stopped is taken back too, and so is a save that waits for room on the servers, or for write access.
+On a path that has been deleted, it withdraws the new files there that have yet to be sent.
 
 This also offers to undo the changes that reached the others before the brake came on: those
 under the path, or all in the folder once nothing there is braked. The brake is then off.`,

@@ -71,7 +71,7 @@ func (c *Core) outliveVacancies(count uint64) bool {
 }
 
 func (c *Core) inlineContent(o *op) outbox.Content {
-	if !o.Bytes.GetPartial() {
+	if !o.Bytes.GetPartial() || o.tracked != nil && o.Op.Content.GetSize() > wire.MaxSmallBytes { // An edit of a file on demand has its own pages.
 		if version := c.bytesOf(o); version != nil {
 			return version
 		}

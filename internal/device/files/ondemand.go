@@ -36,11 +36,3 @@ func (c *Core) keepOf(e *file) entry.Keep { return c.space.KeepOf(e.view()) }
 func (c *Core) onDemand(e *file) bool {
 	return !isRulesFile(e.Remote.Place) && c.space.OnDemand(e.view())
 }
-
-// admitTransfer runs with the core unlocked.
-func (c *Core) admitTransfer(t *transfer) error {
-	if t.shown != nil && t.IsLarge() { // Supply knows how much of it is here.
-		return nil
-	}
-	return c.space.Admit(c.ctx, space.Transfer{Name: t.name, Want: t.Want, Have: t.Have, Base: t.Base, InPlace: t.shown == nil, IsInline: t.Inline != nil, Fetched: &t.Fetched})
-}

@@ -2,6 +2,7 @@ package files_test
 
 import (
 	"fmt"
+	"os"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -139,6 +140,46 @@ func TestADownloadThatNobodyWantsStops(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestPinningAFileThatIsDeletedStops(t *testing.T) {
+	inBubble(t, func(t *testing.T, s *servers) {
+		writer, reader := s.join("writer"), s.join("reader")
+		_, err := reader.Evict("shared", nil)
+		require.NoError(t, err)
+		writer.write("film", noise(1, 24*wire.BlockSize))
+		settle(writer, reader)
+		release := letThrough(reader, 1)
+		go func() { _ = reader.Pin(t.Context(), "shared/film", nil) }()
+		synctest.Wait()
+		writer.remove("film")
+		time.Sleep(5 * time.Second)
+		release()
+		settle(writer, reader)
+		require.LessOrEqual(t, reader.fetched.Load(), int64(10*wire.BlockSize))
+		require.Empty(t, reader.Status().Problems)
+	})
+}
+
+func TestEditsThatComeDuringADownloadAreNotFetchedAgain(t *testing.T) {
+	inBubble(t, func(t *testing.T, s *servers) {
+		writer, reader, text := s.join("writer"), s.join("reader"), noise(1, 2*wire.BlockSize+100_000)
+		release := letThrough(reader, 1)
+		writer.write("take", text)
+		writer.wait()
+		size := len(text)
+		for i := range 3 {
+			synctest.Wait()
+			writer.open("take", os.O_WRONLY|os.O_APPEND).write(noise(byte(i), 1000)).close()
+			text += noise(byte(i), 1000)
+			writer.wait()
+		}
+		synctest.Wait()
+		release()
+		settle(writer, reader)
+		require.True(t, text == reader.read("take"))
+		require.EqualValues(t, size, reader.fetched.Load())
+	})
 }
 
 func TestEqualBlocksComeOnce(t *testing.T) {

@@ -16,6 +16,7 @@ func (c *Core) newSupply() *supply.Supply {
 	return supply.New(forSupply{view{c}}, c.cfg.Remote, c.cfg.Disk, tree.Table(blockTable))
 }
 
+func (v forSupply) AwaitRounds()                     { v.c.rounds.AwaitRoom(v.c.ctx) }
 func (v forSupply) IsClosed() bool                   { return v.c.closed }
 func (v forSupply) MayHearSoon(since time.Time) bool { return v.c.mayHearSoon(since) }
 

@@ -79,7 +79,7 @@ func (c *Core) takeUpload() *outbox.Upload {
 	o.triedAt = time.Now()
 	u := &upload{op: o, core: c, first: isFirst(o), Reader: c.readerOf(o, c.bytesOf(o), o.failures > 0)}
 	u.TroubleSince = o.troubleSince
-	next.Read, next.Finish, next.Splice = u.Read, u.finish, c.space.Stock.Splicer(o.key().shared(), next)
+	next.Read, next.Patch, next.Finish, next.Splice = u.Read, u.Patch, u.finish, c.space.Stock.Splicer(o.key().shared(), next)
 	next.Permit = c.permit(func() bool { return c.mayLeave(o) })
 	return next
 }

@@ -30,6 +30,8 @@ type Upload struct {
 	Permit func() bool
 	// Read returns a block that the servers lack, checked against its hash. Calls may overlap.
 	Read func(context.Context, Block) ([]byte, error)
+	// Patch, if set, is a Content's.
+	Patch func(ctx context.Context, index int) (*wire.Block, error)
 	// Splice, if set, describes what Read returned by blocks that the servers have, or returns nil.
 	Splice func(Block, []byte) *wire.Splice
 	// Recycle, if set, takes back what Read returned, once nothing refers to it.

@@ -38,7 +38,13 @@ func (d *Draft) hashEarly(block int) {
 		if !early.ok {
 			return
 		}
-		if s.cfg.Hashed != nil {
+		var inherited int64
+		for run := range layout.Runs(blockStart(block), blockStart(block+1)) {
+			if run.Source == record.Base {
+				inherited += run.End - run.Offset
+			}
+		}
+		if s.cfg.Hashed != nil && 2*inherited < blockSize { // One that an append only completes goes as a patch.
 			s.cfg.Hashed(d, block, early.hash)
 		}
 		v.writeOutSoon(block)

@@ -2,7 +2,9 @@ package deferred
 
 import (
 	"cmp"
+	"context"
 	"slices"
+	"strings"
 	"time"
 
 	"vouch/internal/device/rules/entry"
@@ -77,4 +79,47 @@ func needsRoom(o tree.Op) bool { return isUnsent(o) && len(o.Blocks) > 0 }
 
 func isUnderWay(o tree.Op) bool {
 	return o.State == outbox.Sent || o.State == outbox.Uploading || o.State == outbox.Unhashed || o.State == outbox.Failing
+}
+
+// DiscardDeleted withdraws the new files at or under a path that have been deleted before they could be sent, as after a mistaken import.
+// What they saved goes to quarantine.
+func (c Commands) DiscardDeleted(ctx context.Context, path string) (done Discarded, _ error) {
+	w := c.w
+	if err := w.core.AwaitQueued(ctx); err != nil {
+		return done, err
+	}
+	var given []tree.Op
+	w.core.Locked(func() {
+		f := tree.FolderOf(w.core, path)
+		if f == nil || f.Rebuilding {
+			return
+		}
+		w.core.QueueNow(f)
+		paths := map[uint64]string{} // Only the queue knows a directory that was made and deleted here.
+		for _, first := range w.unsent(f) {
+			at := tree.PathOfOp(w.core, first)
+			if above, isNew := paths[first.Op.Place.GetDirectory()]; isNew {
+				at = above + "/" + string(first.Op.Place.Name)
+			}
+			if first.Op.Kind == wire.Kind_DIRECTORY {
+				paths[first.Entry] = at
+			}
+			if first.Op.Verb != wire.Op_CREATE || len(first.Blocks) == 0 || !strings.HasPrefix(at+"/", path+"/") || !w.isDeleted(first) || w.successor(first) != first {
+				continue
+			}
+			ops := w.core.OpsOf(first.Key())
+			if slices.ContainsFunc(ops, func(o tree.Op) bool { return !isUnsent(o) || isUnderWay(o) && o.State != outbox.Uploading }) {
+				continue
+			}
+			done.Files++
+			for _, o := range slices.DeleteFunc(ops, func(o tree.Op) bool { return !o.SavesContent() }) {
+				w.core.GiveUp(o, &entry.Aside{Path: at, Reason: "discarded: it was deleted before it had been sent"})
+				given = append(given, o)
+			}
+		}
+	})
+	return done, w.core.Until(ctx, func() bool {
+		given = slices.DeleteFunc(given, func(o tree.Op) bool { return o.State == outbox.Gone })
+		return len(given) == 0
+	})
 }

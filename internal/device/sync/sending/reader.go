@@ -14,6 +14,7 @@ import (
 	"vouch/internal/device/store/sectors"
 	"vouch/internal/disk"
 	"vouch/internal/rpc"
+	"vouch/internal/wire"
 )
 
 // Reader is one try at an upload.
@@ -51,6 +52,11 @@ func (r *Reader) Read(ctx context.Context, block outbox.Block) ([]byte, error) {
 		err = fmt.Errorf("%w: %w", outbox.ErrRotten, err)
 	}
 	return nil, err
+}
+
+// Patch is an outbox.Upload's. It follows a Read, which has checked the block and mended it.
+func (r *Reader) Patch(ctx context.Context, index int) (*wire.Block, error) {
+	return r.Version.Patch(context.WithValue(ctx, content.NoFetchKey{}, true), index)
 }
 
 func (r *Reader) read(ctx context.Context, block outbox.Block) (data []byte, err error) {

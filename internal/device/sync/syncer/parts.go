@@ -5,6 +5,7 @@ import (
 
 	"vouch/internal/device/rules/fetch"
 	"vouch/internal/device/rules/outbox"
+	"vouch/internal/splice"
 	"vouch/internal/wire"
 )
 
@@ -13,10 +14,14 @@ var _ fetch.Parts = (*Syncer)(nil)
 // putSplice reports whether the servers have the block now. Whatever went wrong, sending it whole is the remedy or says why not.
 // Members are not told of it ahead, or they would fetch it whole.
 func (s *Sender) putSplice(ctx context.Context, upload *outbox.Upload, block outbox.Block, data []byte) bool {
-	if upload.Splice == nil {
-		return false
+	var found *wire.Splice
+	if upload.Patch != nil {
+		patch, _ := upload.Patch(ctx, block.Index)
+		found = splice.FromPatch(block.Hash, patch.GetPatch(), data)
 	}
-	found := upload.Splice(block, data)
+	if found == nil && upload.Splice != nil {
+		found = upload.Splice(block, data)
+	}
 	return found != nil && s.up.passInTurn(ctx, upload.Folder, found.SizeVT()) == nil &&
 		s.gateway.PutSplice(ctx, &wire.PutSpliceRequest{Folder: upload.Folder, Splice: found}) == nil
 }

@@ -9,9 +9,11 @@
 package rounds
 
 import (
+	"context"
 	"errors"
 	"log/slog"
 	"slices"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -43,6 +45,8 @@ const (
 	maxTidyDelay = 10 * time.Second
 	// A start after a crash takes about 20 µs for each version that was not tidied away.
 	maxSpent = 8192
+	// Downloads wait while so many versions, of some kilobytes each, wait for a round.
+	maxBacklog, backlogPatience = 8192, 10 * time.Second
 )
 
 // Core is what Rounds needs of the device.
@@ -94,6 +98,7 @@ type Rounds struct {
 
 	tracked   map[uint64]*Tracked
 	unapplied []*Tracked
+	backlog   atomic.Int64          // Those, and the ones that a round is applying. A round that fails forgets them.
 	readAt    time.Time             // When a reader last waited for a sync.
 	spent     map[*Tracked]struct{} // Perhaps no longer needed.
 	failure   error
@@ -141,6 +146,12 @@ func (r *Rounds) Loop() {
 		case busy:
 			tidyAt = now.Add(min(tidyDelay, tidyBy.Sub(now)))
 		}
+	}
+}
+
+// AwaitRoom holds a download back while rounds lag, so that memory does not grow with arrivals. The core is not locked.
+func (r *Rounds) AwaitRoom(ctx context.Context) {
+	for began := time.Now(); r.backlog.Load() > maxBacklog && time.Since(began) < backlogPatience && clock.Sleep(ctx, Delay); {
 	}
 }
 
@@ -196,6 +207,9 @@ func (r *Rounds) Run(tidying bool) error {
 	}
 	var wasWell bool
 	r.core.Locked(func() {
+		if r.backlog.Store(0); err == nil {
+			r.backlog.Store(int64(len(r.unapplied)))
+		}
 		wasWell = r.failure == nil
 		r.wellWritten.Set(err == nil && !doubtful && !r.core.InDoubt() && !r.cfg.Mirror.Failing())
 		if err != nil || tidying {

@@ -39,6 +39,7 @@ func (r *Rounds) Track(version *content.Version) *entry.Stored {
 	if last := len(r.unapplied) - 1; last >= 0 {
 		r.unapplied[last].next = t
 	}
+	r.backlog.Add(1)
 	r.tracked[t.id()], r.unapplied = t, append(r.unapplied, t)
 	if t.overlay && !version.OnRemovedBody() {
 		r.cfg.Bodies.Join(uint64(manifest.Body))

@@ -34,9 +34,11 @@ func (s *Supply) Bring(update *wire.Update, inline fetch.Inline, device string) 
 	if len(inline) == 0 {
 		return nil
 	}
+	s.keepLate(update, inline)
 	if s.core.Locked(func() { all = s.worthBringing(update, inline, device) }); len(all) == 0 || s.Space.DiskRoom() < plentyOfRoom {
 		return nil
 	}
+	s.core.AwaitRounds()
 	files := make(chan *brought, len(all))
 	for _, b := range all {
 		files <- b

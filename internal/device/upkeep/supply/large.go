@@ -13,6 +13,7 @@ import (
 	"vouch/internal/device/rules/fetch"
 	"vouch/internal/device/store/content"
 	"vouch/internal/device/tree"
+	"vouch/internal/device/upkeep/space"
 	"vouch/internal/wire"
 )
 
@@ -25,10 +26,12 @@ type fileID struct{ folder, file uint64 }
 
 // downloads has its own lock, which is taken after the core's.
 type downloads struct {
-	mu      sync.Mutex
-	running []*large
-	partway map[fileID]*partway
-	isSwept bool // A goroutine looks at those now and then.
+	mu        sync.Mutex
+	running   []*large
+	partway   map[fileID]*partway
+	late      map[fileID]*late
+	lateBytes int
+	isSwept   bool // A goroutine looks at those now and then.
 }
 
 // large is one attempt. Its methods do nothing if it is nil.
@@ -45,29 +48,31 @@ type large struct {
 	donors  []*content.Version // Downloads that have ended meanwhile. Under the lock of downloads.
 }
 
-// IsLarge reports a download that asks for its own room.
-func (from *Sources) IsLarge() bool {
-	return from.Inline == nil && from.Want.GetSize() > wire.BlockSize
-}
-
-// Download runs with the core unlocked, within its sources.
-func (s *Supply) Download(ctx context.Context, name content.Name, from *Sources) (*content.Version, error) {
-	var prefetched *content.Stage
-	var matches int
-	if from.Inline == nil {
-		prefetched, matches = s.prefetches.Claim(name.Folder, from.Want)
-	}
-	if !from.IsLarge() {
-		if prefetched != nil {
-			defer s.discardStage(prefetched)
-			return prefetched.Finish(ctx, name, from.Want, from.Base, nil)
+// Get makes a new version of what is wanted or, in place, repairs and fills the base. The core is not locked.
+func (s *Supply) Get(ctx context.Context, name content.Name, from *Sources, inPlace bool) (*content.Version, error) {
+	ctx, id := from.Within(ctx), fileID{name.Folder, name.File}
+	if inPlace || from.Inline != nil || from.Want.GetSize() <= wire.BlockSize {
+		transfer := space.Transfer{Name: name, Want: from.Want, Have: from.Have, Base: from.Base, InPlace: inPlace, IsInline: from.Inline != nil, Fetched: &from.Fetched}
+		if err := s.Space.Admit(s.core.Context(), transfer); err != nil {
+			return nil, err
+		} else if inPlace {
+			return nil, from.Base.Check(ctx, func(context.Context, int) error { return s.stopIf(id, isDeleted) })
+		}
+		if !fetch.IsAwaited(ctx) {
+			s.core.AwaitRounds()
+		}
+		if from.Inline == nil {
+			if prefetched, _ := s.prefetches.Claim(name.Folder, from.Want); prefetched != nil {
+				defer s.discardStage(prefetched)
+				return prefetched.Finish(ctx, name, from.Want, from.Base, nil)
+			}
 		}
 		return s.Store.Download(ctx, name, from.Want, from.Base, from.Inline)
 	}
 	ctx, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
-	l := s.begin(fileID{name.Folder, name.File}, from, stop)
-	l.choose(prefetched, matches)
+	l := s.begin(id, from, stop)
+	l.choose(s.prefetches.Claim(name.Folder, from.Want))
 	version, err := l.run(ctx, name)
 	if err != nil && errors.Is(context.Cause(ctx), errUnwanted) {
 		err = errUnwanted
@@ -178,12 +183,15 @@ func (l *large) weighEdit(ctx context.Context, name content.Name) error {
 	return nil
 }
 
-// take returns a block that was fetched ahead, or before a restart. It is unchecked only in the first case.
+// take returns a block that was fetched ahead, came with an update, or came before a restart. It is unchecked only in the first case.
 func (l *large) take(hash wire.Hash) []byte {
 	if l == nil {
 		return nil
 	} else if l.probe != nil && hash == l.probed {
 		return l.probe
+	} else if data := l.takeLate(hash); data != nil {
+		l.from.Fetched.Add(int64(len(data)))
+		return data
 	}
 	data := l.takeLeft(l.disk, l.from.Want, hash)
 	l.from.Fetched.Add(int64(len(data)))
@@ -204,21 +212,29 @@ func (l *large) mayGoOn() (err error) {
 	if l == nil {
 		return nil
 	}
-	l.core.Locked(func() {
-		if f := tree.FolderWithID(l.core, l.id.folder); f != nil && l.isUnwanted(l.core.Get(f.Key(l.id.file))) {
-			err = errUnwanted
-			l.stop(err)
-		}
-	})
+	if err = l.stopIf(l.id, l.isUnwanted); err != nil {
+		l.stop(err)
+	}
 	if err == nil && l.isTight && l.Space.DiskRoom() < 0 {
 		err = content.RoomOn(l.disk).Admit(content.Need{Peak: content.DownloadWorkers * wire.BlockSize / 8})
 	}
 	return err
 }
 
-// isUnwanted reports a file that is deleted, or is now kept on demand. Being offline hides one without that.
+func (s *Supply) stopIf(id fileID, is func(tree.File) bool) (err error) {
+	s.core.Locked(func() {
+		if f := tree.FolderWithID(s.core, id.folder); f != nil && is(s.core.Get(f.Key(id.file))) {
+			err = errUnwanted
+		}
+	})
+	return err
+}
+
+// isDeleted leaves out a file that being offline has hidden.
+func isDeleted(e tree.File) bool { return e.Entry == nil || !e.Exists() && (!e.Alive() || e.Vacated()) }
+
 func (s *Supply) isUnwanted(e tree.File) bool {
-	return e.Entry == nil || !e.Exists() && (!e.Alive() || e.Vacated()) || s.Space.KeepOf(e) == entry.Keep_ON_DEMAND
+	return isDeleted(e) || s.Space.KeepOf(e) == entry.Keep_ON_DEMAND
 }
 
 // isObsolete reports that the file has been replaced by other bytes, and that most of these are yet to come.
@@ -247,6 +263,9 @@ func (s *Supply) reviewLarge(e tree.File) {
 			l.wasObsolete = true
 			l.stop(errUnwanted)
 		}
+	}
+	if d.late[id] != nil && !s.awaits(e) {
+		d.dropLate(id)
 	}
 	if p := d.partway[id]; p != nil && !s.awaits(e) {
 		delete(d.partway, id)

@@ -30,6 +30,8 @@ type Core interface {
 	// MayHearSoon reports whether a wait for the servers, begun at some time, is still worth it.
 	MayHearSoon(since time.Time) bool
 	WantRound()
+	// AwaitRounds returns once they do not lag far.
+	AwaitRounds()
 }
 
 // Remote is the servers. They may be a fetch.Parts too.
@@ -65,5 +67,5 @@ type Local struct {
 
 // New takes the table that says which file has each large block.
 func New(core Core, remote Remote, state disk.FS, holders tree.Table) *Supply {
-	return &Supply{Search: fetch.NewRationer(remote), core: core, remote: remote, disk: state, holders: holders}
+	return &Supply{Search: fetch.NewRationer(remote), core: core, remote: remote, disk: state, holders: holders, downloads: downloads{late: map[fileID]*late{}}}
 }
