@@ -5,7 +5,6 @@ import (
 	"os"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -55,7 +54,7 @@ func TestADownloadGoesOnWithWhatItHad(t *testing.T) {
 					release := letThrough(reader, 4)
 					writer.write("film", text)
 					writer.wait()
-					synctest.Wait()
+					time.Sleep(time.Second)
 					reader.disconnect()
 					release()
 					time.Sleep(2 * time.Minute)
@@ -87,10 +86,10 @@ func TestWhatADownloadLeftIsCheckedAndGoesWithItsFile(t *testing.T) {
 					release := letThrough(reader, 4)
 					writer.write("film", noise(1, 6*wire.BlockSize))
 					writer.wait()
-					synctest.Wait()
+					time.Sleep(time.Second)
 					reader.disconnect()
 					release()
-					if synctest.Wait(); restarts {
+					if time.Sleep(time.Second); restarts {
 						reader.stop()
 						reader.start()
 						require.Len(t, reader.partway(), 1)
@@ -130,7 +129,7 @@ func TestADownloadThatNobodyWantsStops(t *testing.T) {
 				writer.mkdir("d")
 				writer.write("d/film", noise(1, blocks*wire.BlockSize))
 				writer.wait()
-				synctest.Wait()
+				time.Sleep(time.Second)
 				end(writer, reader)
 				time.Sleep(5 * time.Second)
 				release()
@@ -151,7 +150,7 @@ func TestPinningAFileThatIsDeletedStops(t *testing.T) {
 		settle(writer, reader)
 		release := letThrough(reader, 1)
 		go func() { _ = reader.Pin(t.Context(), "shared/film", nil) }()
-		synctest.Wait()
+		time.Sleep(time.Second)
 		writer.remove("film")
 		time.Sleep(5 * time.Second)
 		release()
@@ -169,12 +168,12 @@ func TestEditsThatComeDuringADownloadAreNotFetchedAgain(t *testing.T) {
 		writer.wait()
 		size := len(text)
 		for i := range 3 {
-			synctest.Wait()
+			time.Sleep(time.Second)
 			writer.open("take", os.O_WRONLY|os.O_APPEND).write(noise(byte(i), 1000)).close()
 			text += noise(byte(i), 1000)
 			writer.wait()
 		}
-		synctest.Wait()
+		time.Sleep(time.Second)
 		release()
 		settle(writer, reader)
 		require.True(t, text == reader.read("take"))
