@@ -62,3 +62,5 @@ No rule of admission makes capacity. But every folder with a member on one of th
 - That run's 2,825 late deliveries looked like a backlog that was acknowledged faster than members could fetch it, since content that an update leaves behind counts against no window. The history said otherwise:
   on the four devices that we traced, they were late while the starved gateways were homes, and the drain's slowest took 5 s. The hole is real by reading, and did not show in a replay on one machine.
 - The heaps lost a tenth of the model's throughput against slow devices. It was not the order among equals. A new folder's first turn had gone to its own commit, where it used to go to another gateway's.
+- A fetch first took its turn and then waited for one of its connection's eight reads. One device could then hold most of the room for catching up while it read eight blocks, so slow disks would have served few devices at a time.
+  Reading the change again found that, and no run did. The slot now comes first, and promised fetches have their own.

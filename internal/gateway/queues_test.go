@@ -155,3 +155,27 @@ func TestACommitThatWasCutOffIsOfferedToTheNextGateway(t *testing.T) {
 		require.Zero(t, c.gateways[0].count("unoffered_total"))
 	})
 }
+
+func TestFetchesThatWaitForTheirOwnConnectionHoldNoRoom(t *testing.T) {
+	rpctest.Simulate(t, func(t *testing.T) {
+		const files, size = 40, 64 << 10
+		c := startGateways(t, 1, gateway.Limits{})
+		d := c.join("reader", wire.Permission_WRITE, 0)
+		require.NoError(t, saveMany(files, size, d).Wait())
+		time.Sleep(25 * time.Second)
+		c.stallBlockServers(0)
+		var fetching errgroup.Group
+		for _, revision := range d.hears(files) {
+			fetching.Go(func() error {
+				_, err := d.Fetch(c.ctx, c.folder, revision.Content.BlockHash(0), size)
+				return err
+			})
+		}
+		time.Sleep(500 * time.Millisecond)
+		require.InDelta(t, 8*size, c.gateways[0].count("undelivered_bytes"), size)
+		time.Sleep(7 * time.Second)
+		require.Positive(t, c.gateways[0].count("refusals_total"))
+		c.gateways[0].upstream.stalled.Store(nil)
+		require.NoError(t, fetching.Wait())
+	})
+}
