@@ -25,7 +25,7 @@ The small copy of the collapse had pointed at scattered members, which is what r
 
 ## Each change by itself
 
-The fleet could not be played once for each, so these are counts from the test that fails without the change.
+The fleet could not be played once for each, so these come from each change's own test or script, or follow from the rule that it replaced.
 
 | Change | Before | After |
 |---|---|---|

@@ -3,6 +3,7 @@ package metaclient
 import (
 	"context"
 	"fmt"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -55,6 +56,10 @@ func TestACrowdCostsANewLeaderFewCalls(t *testing.T) {
 				client.group(wire.ControlGroup).see(&wire.HistoryMark{Reign: 1, Index: 1})
 
 				var asking sync.WaitGroup
+				asking.Go(func() {
+					_, err := client.Access(t.Context(), &wire.AccessRequest{Device: strings.Repeat("x", rpc.MaxPayload)})
+					assert.Equal(t, rpc.NotFound, rpc.CodeOf(err))
+				})
 				for i := range crowd {
 					asking.Go(func() {
 						reply, err := client.Access(t.Context(), &wire.AccessRequest{Device: fmt.Sprint(i)})
