@@ -118,7 +118,7 @@ func (d *Device) calls() socket.Mux {
 
 	order(d, mux, CallWait, func(ctx context.Context, _ socket.None, s *socket.Stream) error { return d.waitOrStop(ctx, s) })
 	order(d, mux, CallPause, func(_ context.Context, paused bool, _ *socket.Stream) error {
-		if paused {
+		if d.notePause(paused); paused {
 			d.Pause()
 			return nil
 		}

@@ -11,11 +11,26 @@ import (
 
 	"vouch/internal/device/files"
 	"vouch/internal/device/programs/seenfile"
+	"vouch/internal/device/store/flagfile"
 	"vouch/internal/device/store/shm"
 	"vouch/internal/device/upkeep/unsentlog"
 	"vouch/internal/disk"
 	"vouch/internal/identity"
 )
+
+// pausedName is in the memory beyond the state. So a pause outlasts the client, and a forgotten one ends with the machine's next start.
+const pausedName = "paused"
+
+// notePause hears a person's order.
+func (d *Device) notePause(paused bool) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if d.paused != nil {
+		d.paused.Set(paused)
+	}
+}
+
+func (d *Device) startsPaused() bool { return d.settings.Paused || d.paused != nil && d.paused.Holds() }
 
 // outsideOf names what a device keeps beyond its state. It is for one cluster, since another's ids would mean other files.
 func outsideOf(state string, credentials *identity.Credentials) shm.File {
@@ -39,6 +54,9 @@ func (d *Device) openOutside(cfg *files.Config) {
 	var err error
 	if cfg.Outside, err = open(outside.Directory()); err != nil {
 		d.log.Warn("a crash will lose the record of what running programs have read", "error", err)
+	} else {
+		paused, _ := flagfile.Load(cfg.Outside, pausedName)
+		d.paused = &paused
 	}
 	cfg.NotesKey = d.credentials.Secret("notes of unsent work")
 	if cfg.Lasting, err = open(outside.Lasting(unsentlog.UnsentName)); err != nil {

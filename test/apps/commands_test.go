@@ -13,6 +13,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"vouch/internal/device"
 	"vouch/internal/testbed"
 )
 
@@ -385,21 +386,28 @@ func TestAMistakeIsNeverTakenForNothingToDo(t *testing.T) {
 	require.Contains(t, sh(t, a, testbed.Program+" __complete cat f -r ''"), a.History("f")[0].Revision[:12])
 }
 
-func TestAPauseEndsAtARestartUnlessItPersists(t *testing.T) {
+func TestAPauseEndsOnlyWithTheMachineUnlessItPersists(t *testing.T) {
 	bed, a, b := pair(t)
-	restart := func() {
-		bed.Kill("dev1")
+	restart := func(signal syscall.Signal, losesMemory bool) {
+		if bed.End("dev1", signal); losesMemory {
+			require.NoError(t, device.FreeMemory(a.State))
+		}
 		bed.Restart("dev1")
 		eventually(t, "the device is back", func() bool { return a.Run("status").Code == 0 })
 	}
 	a.Run("pause", "--persist").OK()
-	restart()
+	restart(syscall.SIGTERM, true)
 	a.Write("f", "queued")
 	a.Run("wait", "--timeout", "1s").Fails(1, "paused")
 	require.NoFileExists(t, b.Path("f"))
 	online(a)
 	offline(a)
-	restart()
+	for _, signal := range []syscall.Signal{syscall.SIGKILL, syscall.SIGHUP, syscall.SIGTERM} {
+		restart(signal, false)
+		a.Write("g", signal.String())
+		a.Run("wait", "--timeout", "1s").Fails(1, "paused")
+	}
+	restart(syscall.SIGTERM, true)
 	requireUntroubled(t, bed)
 	require.Equal(t, "queued", b.Read("f"))
 }

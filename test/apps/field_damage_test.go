@@ -185,6 +185,7 @@ func TestField05TheIndexIsLost(t *testing.T) {
 	bed.Shutdown("dev1")
 	require.NoError(t, os.RemoveAll(filepath.Join(a.State, "index")))
 	bed.Restart("dev1")
+	eventually(t, "the device is back", func() bool { return a.Run("resume").Code == 0 })
 	bed.Sync()
 	require.Equal(t, before, commits(b))
 	settle(t, bed)

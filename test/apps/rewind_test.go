@@ -69,7 +69,7 @@ func TestAnOfflineDayIsRewoundToNoon(t *testing.T) {
 	b.Write("scene", "junk")
 	bed.Shutdown("dev2")
 	bed.Restart("dev2")
-	eventually(t, "the device is back", func() bool { return b.Run("status").Code == 0 })
+	eventually(t, "the device is back", func() bool { return b.Run("resume").Code == 0 })
 	bed.Sync()
 	undoDev2(a, noon, "--yes").OK()
 	require.Equal(t, "morning", a.Read("scene"))

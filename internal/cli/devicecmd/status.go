@@ -301,11 +301,11 @@ func pauseCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:     "pause",
 		Short:   "Disconnect from the servers",
-		Long:    "Disconnect from the servers until `vouch resume` or a restart. Files stay usable, and saves queue.",
+		Long:    "Disconnect from the servers until `vouch resume`, or until the machine restarts. Files stay usable, and saves queue.",
 		Example: "  vouch pause\n  vouch pause --persist",
 		Args:    cobra.NoArgs,
 	}
-	persist := cmd.Flags().Bool("persist", false, "stay paused across restarts too, until vouch resume")
+	persist := cmd.Flags().Bool("persist", false, "stay paused when the machine restarts too, until vouch resume")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) (err error) {
 		if *persist {
 			_, err = askDevice(cmd, device.CallStayPaused, false)

@@ -36,6 +36,8 @@ type device struct {
 	busy sync.Map
 	// boots counts the power cuts so far. No program outlives one.
 	boots atomic.Int32
+	// wasPaused says that the next client must be told to resume.
+	wasPaused atomic.Bool
 	// pending is a fault that goes on after its slot.
 	pending sync.WaitGroup
 }
@@ -123,6 +125,12 @@ func (d *device) startDevice(ctx context.Context) error {
 
 func (d *device) awaitMount(ctx context.Context) error {
 	return eventually(ctx, "the mount", func() error {
+		if d.wasPaused.Load() {
+			if err := d.do(ctx, "resume"); err != nil {
+				return err
+			}
+			d.wasPaused.Store(false)
+		}
 		if err := served(d.folder()); err != nil {
 			return err
 		}

@@ -68,7 +68,10 @@ func (d *device) fail(ctx context.Context, dice *rand.Rand) error {
 		return cutOff(func() error { return d.do(ctx, "resume") })
 	case dice.IntN(2) == 0:
 		// Offline first, so that the crash finds saves that exist nowhere else.
-		return cutOff(restart)
+		return cutOff(func() error {
+			d.wasPaused.Store(true)
+			return restart()
+		})
 	}
 	return restart()
 }

@@ -111,6 +111,7 @@ func lostIndex(t *telling, ann, _ user) {
 	tree, history := ann.tree(""), ann.log("")
 
 	must(guest.Start())
+	guest.vouch("resume")
 	t.sync(guest, ann)
 	t.claim("nothing found on the disk is uploaded", history, ann.log(""))
 	t.claim("every file is current, and an ignored one is kept", ".DS_Store=local, "+tree, guest.tree(""))
