@@ -95,6 +95,7 @@ func (s shard) commit(commit *wire.ShardCommit, timeNs int64) *wire.ShardCommitR
 		return reply
 	}
 	w := &writer{view: v, result: s.Result, tx: s.tx, format: s.format, folder: s.keepUsage(v.state()), period: s.State.Period, device: commit.Device, user: s.author(commit.User), timeNs: timeNs, sentNs: commit.SentNs}
+	w.keepTimeRising()
 	if reply.Diverged = s.format >= formats.CommitCursors && v.lacks(w.folder, commit.Cursor); reply.Diverged {
 		return reply
 	}

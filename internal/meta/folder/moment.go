@@ -2,6 +2,7 @@ package folder
 
 import (
 	"sort"
+	"time"
 
 	"vouch/internal/meta/formats"
 	"vouch/internal/wire"
@@ -26,4 +27,13 @@ func (w *writer) peak() int64 {
 	}
 	w.folder.PeakNs = max(w.folder.PeakNs, w.folder.Head.TimeNs)
 	return w.folder.PeakNs
+}
+
+// passing is the longest that a commit may take from reading the clock to its place in the log. More than that is a clock that has gone back.
+const passing = int64(2 * time.Second)
+
+func (w *writer) keepTimeRising() {
+	if last := w.folder.Head.GetTimeNs(); w.format >= formats.RisingTimes && last > w.timeNs && last-w.timeNs <= passing {
+		w.timeNs = last
+	}
 }

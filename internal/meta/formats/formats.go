@@ -68,6 +68,7 @@ const (
 	DoubtLists  = 8 // A folder lists its doubted files.
 	Approvals   = 8 // A brake remembers its last approval through later stops.
 	RewindTimes = 8 // A file whose content a rewind replaces gets the time of that.
+	RisingTimes = 8 // Commits that pass each other on their way are dated in the log's order.
 )
 
 // The control group's rules.
