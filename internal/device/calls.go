@@ -48,6 +48,7 @@ const (
 	CallPin         socket.Call[string, socket.None]            = "pin"
 	CallUnpin       socket.Call[string, socket.None]            = "unpin"
 	CallEvict       socket.Call[string, int64]                  = "evict"
+	CallForget      socket.Call[Forgetting, socket.None]        = "forget"
 	CallConflicts   socket.Call[socket.None, []report.Conflict] = "conflicts"
 	CallQuarantine  socket.Call[socket.None, []quarantine.Item] = "quarantine"
 	CallComplete    socket.Call[string, quarantine.Item]        = "complete"
@@ -55,6 +56,12 @@ const (
 	CallDrop        socket.Call[string, socket.None]            = "drop"
 	CallProbe       socket.Call[socket.None, time.Duration]     = "probe"
 )
+
+// Forgetting names a lost folder that is to be removed.
+type Forgetting struct {
+	Folder string `json:"folder"`
+	Force  bool   `json:"force"` // With what never reached the servers.
+}
 
 const statusPatience = 2 * time.Second
 
@@ -104,6 +111,9 @@ func (d *Device) calls() socket.Mux {
 	})
 	query(d, mux, CallEvict, func(_ context.Context, path string, s *socket.Stream) (int64, error) {
 		return d.core.Evict(path, s.Progress)
+	})
+	order(d, mux, CallForget, func(_ context.Context, f Forgetting, _ *socket.Stream) error {
+		return d.core.ForgetFolder(f.Folder, f.Force)
 	})
 	query(d, mux, CallUsage, func(_ context.Context, path string, _ *socket.Stream) (space.Usage, error) { return d.core.Usage(path) })
 	CallFolderUsage.Handle(mux, func(ctx context.Context, _ socket.None, _ *socket.Stream) ([]usage.Folder, error) {

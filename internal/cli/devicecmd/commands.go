@@ -23,7 +23,7 @@ func Commands() []*cobra.Command {
 		statusCommand(), waitCommand(), pauseCommand(), resumeCommand(), limitCommand(), doctorCommand(), notifyCommand(),
 		logCommand(), catCommand(), restoreCommand(), rewindCommand(), conflictsCommand(),
 		acceptCommand(), approveCommand(), discardCommand(), scrubCommand(), quarantineCommand(),
-		pinCommand(), unpinCommand(), evictCommand(), usageCommand(), ignoredCommand(), folderUsageCommand(),
+		pinCommand(), unpinCommand(), evictCommand(), forgetCommand(), usageCommand(), ignoredCommand(), folderUsageCommand(),
 		lockCommand(), unlockCommand(), locksCommand(), watchCommand(), linkCommand(),
 	}
 	return withState(commands...)

@@ -163,7 +163,7 @@ func (c *Core) ReadDir(directory Node, after uint64, lookup bool, add func(DirEn
 	}
 	if directory == Root {
 		for i, f := range c.all {
-			if cookie := uint64(i + firstCookie); cookie > after && !offer(c.get(f.root()), f.Name, cookie) {
+			if cookie := uint64(i + firstCookie); cookie > after && !f.Forgotten && !offer(c.get(f.root()), f.Name, cookie) {
 				break
 			}
 		}

@@ -32,10 +32,15 @@ func (c *Core) takePurges(folder uint64, purges []*wire.Purge) {
 
 // dropPurged keeps nothing of a file, not even work that builds on it.
 func (c *Core) dropPurged(e *file) {
-	c.moves().Purge(e.shared())
 	if e.Draft != nil || e.Unsent != nil || slices.ContainsFunc(c.queued[e.key], func(o *op) bool { return o.Bytes != nil }) {
 		c.notify(c.path(e), wire.WasPurged+", so its unsent changes here were dropped with it")
 	}
+	c.dropEntry(e)
+}
+
+// dropEntry removes one with all its unsent work, and tells no server.
+func (c *Core) dropEntry(e *file) {
+	c.moves().Purge(e.shared())
 	for _, o := range slices.Clone(c.queued[e.key]) {
 		if o.State < outbox.Sent {
 			c.drop(o)

@@ -102,3 +102,5 @@ func (v forSpace) DropBytes(k tree.Key, bytes int64) {
 	e.Saved.CtimeNs, e.Saved.Foreign, e.Saved.BuiltOn, e.Saved.ArrivedNs = old.CtimeNs, old.Foreign, old.BuiltOn, old.ArrivedNs
 	c.save(e)
 }
+
+func (v forSpace) IsOfPresentHistory(f *tree.Folder) bool { return v.c.restores.IsOfPresentHistory(f) }

@@ -38,6 +38,7 @@ func (c *Core) wasEverWelcomed() bool {
 }
 
 func (c *Core) noteWelcome() {
+	c.recallFolders()
 	if c.welcomed = true; !c.wasEverWelcomed() {
 		c.index.Put(welcomedTable.key(), present)
 	}
@@ -79,7 +80,7 @@ func (c *Core) knownFolder(name string) (*folder, error) {
 	switch {
 	case f == nil && c.namesUnknown(nil):
 		return nil, errUnknown
-	case f == nil:
+	case f == nil || f.Forgotten:
 		return nil, syscall.ENOENT
 	}
 	return f, nil

@@ -3,6 +3,7 @@ package files
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"maps"
 	"slices"
 
@@ -23,7 +24,7 @@ func (c *Core) Wipe(servers wipe.Servers, order *wire.Wipe) *wire.WipeReport {
 // forWipe is the core as a wipe.Core.
 type forWipe struct{ forSpace }
 
-func (v forWipe) Drop(k tree.Key)                   { v.c.dropPurged(v.file(k)) }
+func (v forWipe) Drop(k tree.Key)                   { v.c.dropEntry(v.file(k)) }
 func (v forWipe) NeedsJournal(e tree.File) bool     { return v.c.journals.IsHeld(e) }
 func (v forWipe) HasForgottenFolder() (bool, error) { return v.c.mirror.HasForgotten() }
 
@@ -67,4 +68,36 @@ func (v forWipe) Leftovers() (bytes int64, _ error) {
 		bytes += v.c.store.BytesOnDisk(body)
 	}
 	return bytes, err
+}
+
+// ForgetFolder removes one that this device no longer has.
+func (c *Core) ForgetFolder(name string, force bool) (err error) {
+	var f *folder
+	if c.locked(func() { f, err = c.knownFolder(name) }); err != nil {
+		return fmt.Errorf("forget %s: %w", name, err)
+	}
+	if err = wipe.Forget(forWipe{forSpace{view{c}}}, f.shared(), force); err != nil {
+		return fmt.Errorf("forget %s: %w", name, err)
+	}
+	c.locked(func() {
+		f.Forgotten, f.Unlisted = !f.Member, f.Unlisted || !f.Member
+		c.showFolderAnew(f)
+	})
+	return forSpace{view{c}}.Settle(false)
+}
+
+// recallFolders shows the forgotten ones that are granted again.
+func (c *Core) recallFolders() {
+	for _, f := range c.all {
+		if f.Forgotten && f.Member {
+			f.Forgotten, f.AddedNs = false, c.now()
+			c.showFolderAnew(f)
+		}
+	}
+}
+
+func (c *Core) showFolderAnew(f *folder) {
+	c.saveFolder(f)
+	c.cfg.Kernel.InvalidateName(Root, f.Name)
+	c.cfg.Kernel.InvalidateNode(Root)
 }

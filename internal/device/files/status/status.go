@@ -89,7 +89,7 @@ func (r *Reporter) Folder(s *report.Status, f *tree.Folder) {
 	s.Conflicts += len(r.ConflictCopies(f))
 	switch {
 	case !f.Member:
-		s.Add(f.Name, "this device is no longer a member. Its files stay here, read-only, with %d changes that were never sent; copy out what you need", unsent)
+		s.Add(f.Name, "this device is no longer a member. Its files stay here, read-only, with %d changes that were never sent; copy out what you need, and then `vouch forget` removes them", unsent)
 	case !f.Writer && unsent > 0:
 		s.Add(f.Name, "this device may no longer write here. %d changes stay here unsent until it may again", unsent)
 	case f.Unlisted && !f.Rebuilding:

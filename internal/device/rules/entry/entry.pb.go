@@ -1327,6 +1327,7 @@ type Folder struct {
 	Taking        *wire.Cursor           `protobuf:"bytes,45,opt,name=taking,proto3" json:"taking,omitempty"`                           // The position of that snapshot, until it is whole.
 	AddedNs       int64                  `protobuf:"fixed64,40,opt,name=added_ns,json=addedNs,proto3" json:"added_ns,omitempty"`        // When it appeared in the mount.
 	Unlisted      bool                   `protobuf:"varint,171,opt,name=unlisted,proto3" json:"unlisted,omitempty"`                     // The servers have yet to list all of its files to this index.
+	Forgotten     bool                   `protobuf:"varint,50,opt,name=forgotten,proto3" json:"forgotten,omitempty"`                    // The device has lost it, and a person has removed its files. It does not show.
 	Stopped       uint64                 `protobuf:"varint,170,opt,name=stopped,proto3" json:"stopped,omitempty"`                       // The position of the last op that has waited at the brake, and so may have been approved.
 	Forks         []*wire.Fork           `protobuf:"bytes,90,rep,name=forks,proto3" json:"forks,omitempty"`                             // Those in the history that it has followed, oldest first.
 	unknownFields protoimpl.UnknownFields
@@ -1429,6 +1430,13 @@ func (x *Folder) GetAddedNs() int64 {
 func (x *Folder) GetUnlisted() bool {
 	if x != nil {
 		return x.Unlisted
+	}
+	return false
+}
+
+func (x *Folder) GetForgotten() bool {
+	if x != nil {
+		return x.Forgotten
 	}
 	return false
 }
@@ -1643,7 +1651,7 @@ const file_entry_proto_rawDesc = "" +
 	"\x06Resent\x12\x17\n" +
 	"\ais_last\x18\x01 \x01(\bR\x06isLast\x12+\n" +
 	"\brevision\x18\x02 \x01(\v2\x0f.vouch.RevisionR\brevision\x12\x12\n" +
-	"\x04work\x18\x03 \x01(\fR\x04work\"\xe1\x02\n" +
+	"\x04work\x18\x03 \x01(\fR\x04work\"\xff\x02\n" +
 	"\x06Folder\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x16\n" +
@@ -1657,7 +1665,8 @@ const file_entry_proto_rawDesc = "" +
 	"rolledBack\x12%\n" +
 	"\x06taking\x18- \x01(\v2\r.vouch.CursorR\x06taking\x12\x19\n" +
 	"\badded_ns\x18( \x01(\x10R\aaddedNs\x12\x1b\n" +
-	"\bunlisted\x18\xab\x01 \x01(\bR\bunlisted\x12\x19\n" +
+	"\bunlisted\x18\xab\x01 \x01(\bR\bunlisted\x12\x1c\n" +
+	"\tforgotten\x182 \x01(\bR\tforgotten\x12\x19\n" +
 	"\astopped\x18\xaa\x01 \x01(\x04R\astopped\x12!\n" +
 	"\x05forks\x18Z \x03(\v2\v.vouch.ForkR\x05forks\"v\n" +
 	"\x05Aside\x12\x12\n" +

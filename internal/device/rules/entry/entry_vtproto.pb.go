@@ -415,6 +415,7 @@ func (m *Folder) CloneVT() *Folder {
 	r.RolledBack = m.RolledBack
 	r.AddedNs = m.AddedNs
 	r.Unlisted = m.Unlisted
+	r.Forgotten = m.Forgotten
 	r.Stopped = m.Stopped
 	if rhs := m.Cursor; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *model.Cursor }); ok {
@@ -1023,6 +1024,9 @@ func (this *Folder) EqualVT(that *Folder) bool {
 			return false
 		}
 	} else if !proto.Equal(this.Taking, that.Taking) {
+		return false
+	}
+	if this.Forgotten != that.Forgotten {
 		return false
 	}
 	if len(this.Forks) != len(that.Forks) {
@@ -2508,6 +2512,18 @@ func (m *Folder) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0xd2
 		}
 	}
+	if m.Forgotten {
+		i--
+		if m.Forgotten {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x90
+	}
 	if m.Taking != nil {
 		if vtmsg, ok := interface{}(m.Taking).(interface {
 			MarshalToSizedBufferVT([]byte) (int, error)
@@ -3229,6 +3245,9 @@ func (m *Folder) SizeVT() (n int) {
 			l = proto.Size(m.Taking)
 		}
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Forgotten {
+		n += 3
 	}
 	if len(m.Forks) > 0 {
 		for _, e := range m.Forks {
@@ -6469,6 +6488,26 @@ func (m *Folder) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			iNdEx = postIndex
+		case 50:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Forgotten", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Forgotten = bool(v != 0)
 		case 90:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Forks", wireType)

@@ -133,3 +133,13 @@ func (k *Keeper) Confirmed(f *tree.Folder) {
 		k.cfg.Index.Put(k.cfg.Tables.Restore.In(f), tree.EncodeCount(k.grants[f].restored))
 	}
 }
+
+// IsOfPresentHistory reports whether the welcomes of other folders show no restore since a lost one's last.
+func (k *Keeper) IsOfPresentHistory(lost *tree.Folder) bool {
+	for f, g := range k.grants {
+		if f.Member {
+			return g.restored == k.Known(lost) && !lost.RolledBack
+		}
+	}
+	return false
+}

@@ -17,6 +17,15 @@ const evictBatch = 8192
 
 // Evict frees a file or a tree, apart from what is unsaved or pinned, and keeps it on demand. Progress counts files.
 func (s *Keeper) Evict(path string, progress report.Progress) (freed int64, err error) {
+	var former tree.Key
+	s.core.Locked(func() {
+		if e, err := s.core.Find(path); err == nil && !e.Folder.Member {
+			former = e.Key
+		}
+	})
+	if former.Folder != nil {
+		return s.evictFormer(former)
+	}
 	var stored []tree.Key
 	var whole bool
 	var unconfirmed error
@@ -69,8 +78,11 @@ func (s *Keeper) Evict(path string, progress report.Progress) (freed int64, err 
 }
 
 // evictable reports whether the servers could give back all that a file holds here.
-func (s *Keeper) evictable(e tree.File) bool {
-	return e.Exists() && e.Kind == wire.Kind_FILE && e.Saved.GetContent().GetSize() > 0 && e.Folder.Member && !e.Folder.Rebuilding &&
+func (s *Keeper) evictable(e tree.File) bool { return s.isOnlyCached(e) && e.Folder.Member }
+
+// isOnlyCached reports a file that holds just what they had.
+func (s *Keeper) isOnlyCached(e tree.File) bool {
+	return e.Exists() && e.Kind == wire.Kind_FILE && e.Saved.GetContent().GetSize() > 0 && !e.Folder.Rebuilding &&
 		e.ShowsRemote() && !s.core.IsQueued(e.Key) && e.Draft == nil && e.Unsent == nil && !e.Saved.Fresh &&
 		!e.OnlyCopy && !s.core.NeedsBytes(e) && !s.keepsBytes(e)
 }

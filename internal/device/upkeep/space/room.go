@@ -15,7 +15,7 @@ func (s *Keeper) budgetRoom() int64 {
 	if s.budget <= 0 {
 		return math.MaxInt64
 	}
-	return s.budget - s.storedBytes - s.cached
+	return s.budget - s.storedBytes - s.cached + s.formerBytes()
 }
 
 // DiskRoom is what the disk can spare. It needs no lock.

@@ -47,6 +47,8 @@ type Core interface {
 	IsSending() bool
 	// IsLockedHere reports whether a person has taken a file's lock on this device.
 	IsLockedHere(tree.File) bool
+	// IsOfPresentHistory reports whether the servers are known not to have been restored since the device followed a folder.
+	IsOfPresentHistory(*tree.Folder) bool
 	// NeedsBytes reports a file that the core cannot keep on demand.
 	NeedsBytes(tree.File) bool
 	// SetKeep stores a choice with an entry.
@@ -110,6 +112,7 @@ type Keeper struct {
 	budget        int64
 	storedBytes   int64 // Of whole files.
 	recordedBytes int64
+	former        map[*tree.Folder]int64 // What each lost folder has of them.
 	evictor
 	pressure
 
@@ -131,7 +134,7 @@ func New(cfg Config) *Keeper {
 	stored := int64(tree.DecodeCount(cfg.Index.Get(cfg.Tables.Stored.Key())))
 	s := &Keeper{
 		core: cfg.Core, downloads: cfg.Downloads, dropPartway: cfg.DropPartway, disk: cfg.Disk, index: cfg.Index, store: cfg.Store, clock: cfg.Clock, tables: cfg.Tables,
-		budget: cfg.Budget, storedBytes: stored, recordedBytes: stored, tooLittle: math.MinInt64, rebalance: outbox.NewSignal(),
+		former: map[*tree.Folder]int64{}, budget: cfg.Budget, storedBytes: stored, recordedBytes: stored, tooLittle: math.MinInt64, rebalance: outbox.NewSignal(),
 		reserved: map[tree.Key]int64{}, admitted: map[*atomic.Int64]int64{}, lastUse: map[tree.Key]int64{}, waiting: map[*tree.Folder]*waiting{},
 		walkers:  map[*tree.Folder]*walker{},
 		evictor:  evictor{fetching: map[tree.Key]int{}, parts: map[tree.Key]int64{}, unmeasured: map[tree.Key]struct{}{}, gushing: outbox.NewSignal()},
@@ -163,7 +166,11 @@ func (s *Keeper) WantsEverything(f *tree.Folder) bool {
 // Changed counts what a change stored or freed.
 func (s *Keeper) Changed(change tree.Change) {
 	e := change.After
-	s.storedBytes += entry.StoredBytes(e.Entry) - entry.StoredBytes(change.Before)
+	grown := entry.StoredBytes(e.Entry) - entry.StoredBytes(change.Before)
+	s.storedBytes += grown
+	if _, isMeasured := s.former[e.Folder]; isMeasured {
+		s.former[e.Folder] += grown
+	}
 	s.kept.isStale = true
 	s.Stock.Changed(change)
 	if s.reviewKeep(e, change.Before); e.Place != nil && (!e.Place.EqualVT(change.Before.Place) || e.Alive() && !change.Before.Alive()) {
@@ -213,6 +220,7 @@ func (s *Keeper) Run(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		}
+		s.measureFormer()
 		streaming := s.shrink()
 		var timer <-chan time.Time
 		if starved := s.Refill(); streaming {

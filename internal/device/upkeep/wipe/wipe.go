@@ -122,6 +122,7 @@ type wiper struct {
 	Core
 	report     *wire.WipeReport
 	hasExpired bool
+	isForced   bool // Everything goes.
 	proof      *wire.Proof
 	needed     map[uint64]bool // Directories in which something stays, or was.
 }
@@ -151,11 +152,19 @@ func (w wiper) folder(f *tree.Folder) {
 	})
 }
 
-func (w wiper) entry(e tree.File) {
+func (w wiper) factsOf(e tree.File) facts {
 	// After a long absence, what the servers lack has probably expired. As in a snapshot, only its author keeps it.
 	_, lacks := slices.BinarySearch(w.proof.Lacking, e.ID)
-	fate := facts{e.Entry, w.IsQueued(e.Key), w.SendsBytes(e.Key), w.NeedsJournal(e), lacks && (!w.hasExpired || w.HasChanged(e.Key))}.fate()
-	switch {
+	return facts{e.Entry, w.IsQueued(e.Key), w.SendsBytes(e.Key), w.NeedsJournal(e), lacks && (!w.hasExpired || w.HasChanged(e.Key))}
+}
+
+func (w wiper) entry(e tree.File) {
+	switch fate := w.factsOf(e).fate(); {
+	case w.isForced:
+		if !e.Folder.Member { // Otherwise it has been granted again, and its snapshot has begun.
+			w.Drop(e.Key)
+		}
+		return
 	case fate != keep && e.Exists() && w.IsOpen(e.Key): // Its program may yet write, and that would go nowhere.
 		w.report.Failure = cmp.Or(w.report.Failure, inUse)
 	case fate != keep && awaitsReading(w, w.proof, e):
