@@ -11,13 +11,6 @@ import (
 // A script may build a file in several steps and then rename it. If the last step is unfinished,
 // what the earlier ones saved is only its beginning, which the new name has never shown.
 
-// noteBeginning runs before an entry's inode is moved to another name.
-func noteBeginning(e *file) {
-	if settle.IsBeginning(e.Entry) {
-		e.MakeBeginning()
-	}
-}
-
 // mayPutDraftInPlace reports what may be the last step of an unfinished save whose temporary file has been sent. As a move, it would show the beginning.
 // A file that was moved to its temporary name was whole before. A new file that has only taken over a name has no save at all.
 func (c *Core) mayPutDraftInPlace(e *file, to *wire.Place) bool {

@@ -114,7 +114,8 @@ func (c *Core) move(p Process, e *file, place *wire.Place) {
 	m := c.intent.BeginMove(p, e.view(), place, c.voidDeletion)
 	if c.noteLeaver(p, e); m.IsStaleBackup(e.view()) { // It gets a copy, and the file comes back.
 		c.voidDeletion(e.shared())
-		e = markAsCopy(c.split(e))
+		e = c.split(e)
+		e.MarkAsCopy()
 	}
 	if occupant := c.at(e.folder, place); occupant != nil {
 		if occupant.Vacated() {

@@ -43,7 +43,7 @@ func (c *Core) queueFirst(f *folder, across *losthistory.Crossing, plan resend.P
 		e := c.get(key{f, id})
 		c.rebase(e, e.Remote.Id, parent.Id)
 		if slices.ContainsFunc(c.queued[e.key], (*op).replacesContent) {
-			assumeContent(e, parent.Content)
+			e.AssumeContent(parent.Content)
 		}
 	}
 	f.queue.Compact(len(f.queue.Ops))
@@ -115,14 +115,8 @@ func (c *Core) queueStep(f *folder, across *losthistory.Crossing, step resend.St
 		if step.Op.Verb == wire.Op_CREATE {
 			e.Remote = nil
 		} else if step.Op.Verb == wire.Op_WRITE && e.Alive() {
-			assumeContent(e, step.Base)
+			e.AssumeContent(step.Base)
 		}
 		c.save(e)
 	}
-}
-
-// assumeContent is for a file with a queued save or deletion. Only content that differs from its base is then a rival.
-func assumeContent(e *file, base *wire.Content) {
-	e.Remote = e.Remote.CloneVT()
-	e.Remote.Content = base
 }

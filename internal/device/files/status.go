@@ -97,9 +97,7 @@ func (c *Core) Status() report.Status {
 		s.Add("", "the index was lost. The folders come back once the servers can be reached; until then their files are under %s", c.cfg.Disk.Path(mirror.Dir))
 	}
 	for _, f := range c.all {
-		if !f.Forgotten {
-			c.reportFolder(s, f)
-		}
+		c.reportFolder(s, f)
 	}
 	c.reportDrafts(s)
 	c.space.Report(s)

@@ -6,6 +6,7 @@ import (
 	"syscall"
 	"time"
 
+	"vouch/internal/device/upkeep/wipe"
 	"vouch/internal/wire"
 )
 
@@ -38,7 +39,7 @@ func (c *Core) wasEverWelcomed() bool {
 }
 
 func (c *Core) noteWelcome() {
-	c.recallFolders()
+	wipe.Recall(forWipe{forSpace{view{c}}}, c.now())
 	if c.welcomed = true; !c.wasEverWelcomed() {
 		c.index.Put(welcomedTable.key(), present)
 	}

@@ -3,7 +3,6 @@ package files
 import (
 	"cmp"
 	"errors"
-	"fmt"
 	"maps"
 	"slices"
 
@@ -71,33 +70,12 @@ func (v forWipe) Leftovers() (bytes int64, _ error) {
 }
 
 // ForgetFolder removes one that this device no longer has.
-func (c *Core) ForgetFolder(name string, force bool) (err error) {
-	var f *folder
-	if c.locked(func() { f, err = c.knownFolder(name) }); err != nil {
-		return fmt.Errorf("forget %s: %w", name, err)
-	}
-	if err = wipe.Forget(forWipe{forSpace{view{c}}}, f.shared(), force); err != nil {
-		return fmt.Errorf("forget %s: %w", name, err)
-	}
-	c.locked(func() {
-		f.Forgotten, f.Unlisted = !f.Member, f.Unlisted || !f.Member
-		c.showFolderAnew(f)
-	})
-	return forSpace{view{c}}.Settle(false)
+func (c *Core) ForgetFolder(name string, force bool) error {
+	return wipe.Forget(forWipe{forSpace{view{c}}}, name, force)
 }
 
-// recallFolders shows the forgotten ones that are granted again.
-func (c *Core) recallFolders() {
-	for _, f := range c.all {
-		if f.Forgotten && f.Member {
-			f.Forgotten, f.AddedNs = false, c.now()
-			c.showFolderAnew(f)
-		}
-	}
-}
-
-func (c *Core) showFolderAnew(f *folder) {
-	c.saveFolder(f)
-	c.cfg.Kernel.InvalidateName(Root, f.Name)
-	c.cfg.Kernel.InvalidateNode(Root)
+func (v forWipe) ShowAnew(f *tree.Folder) {
+	v.c.saveFolder(ownFolder(f))
+	v.c.cfg.Kernel.InvalidateName(Root, f.Name)
+	v.c.cfg.Kernel.InvalidateNode(Root)
 }

@@ -88,6 +88,7 @@ func (r *Reporter) Folder(s *report.Status, f *tree.Folder) {
 	s.Pending += unsent
 	s.Conflicts += len(r.ConflictCopies(f))
 	switch {
+	case f.Forgotten:
 	case !f.Member:
 		s.Add(f.Name, "this device is no longer a member. Its files stay here, read-only, with %d changes that were never sent; copy out what you need, and then `vouch forget` removes them", unsent)
 	case !f.Writer && unsent > 0:

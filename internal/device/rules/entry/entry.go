@@ -150,3 +150,22 @@ func Decode(data []byte) (*Entry, error) {
 	}
 	return e, nil
 }
+
+// AssumeContent is for a file with a queued save or deletion. Only content that differs from its base is then a rival.
+func (e *Entry) AssumeContent(base *wire.Content) {
+	e.Remote = e.Remote.CloneVT()
+	e.Remote.Content = base
+}
+
+// MarkAsCopy is for what a stale save has moved away. The colleague's content stays in the original, so this may go.
+func (e *Entry) MarkAsCopy() *Entry {
+	if e.Saved != nil {
+		e.Saved.Foreign, e.Saved.BuiltOn = false, 0
+	}
+	return e
+}
+
+// LacksOnlyBytes is true of a new file whose download was cut short. It has nothing to recover.
+func (e *Entry) LacksOnlyBytes() bool {
+	return e.Place != nil && e.Saved.GetComing() && e.ShowsRemote() && e.Earlier == nil && e.Draft == nil && e.Turn == 0
+}

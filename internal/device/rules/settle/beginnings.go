@@ -7,3 +7,10 @@ import "vouch/internal/device/rules/entry"
 func IsBeginning(e *entry.Entry) bool {
 	return e.Draft != nil && (e.Draft.Held != "" || e.Draft.OfNewFile || e.Agreed == nil || IsTemporary(string(e.Agreed.Place.Name)))
 }
+
+// NoteBeginning runs before an entry's inode is moved to another name.
+func NoteBeginning(e *entry.Entry) {
+	if IsBeginning(e) {
+		e.MakeBeginning()
+	}
+}

@@ -1,8 +1,8 @@
 package wipe
 
 import (
-	"errors"
 	"fmt"
+	"slices"
 	"strings"
 
 	"vouch/internal/device/tree"
@@ -14,12 +14,16 @@ const maxNamed = 20
 
 // Forget removes a folder that the device has lost. A person orders it, so nothing is asked of the servers.
 // Unless forced, it refuses while the folder has anything that never reached them. The core is not locked.
-func Forget(core Core, f *tree.Folder, force bool) (err error) {
+func Forget(core Core, name string, force bool) (err error) {
+	var f *tree.Folder
 	core.Locked(func() {
-		if f.Member {
-			err = errors.New("this device still has that folder: `vouch evict` frees its room")
+		i := slices.IndexFunc(core.Folders(), func(f *tree.Folder) bool { return f.Name == name && !f.Forgotten })
+		if i < 0 {
+			err = fmt.Errorf("there is no folder %q here", name)
+		} else if f = core.Folders()[i]; f.Member {
+			err = fmt.Errorf("this device still has %q: `vouch evict` frees its room", name)
 		} else if f.Rebuilding {
-			err = errors.New("the index was lost, so unsent work cannot be told from the rest")
+			err = fmt.Errorf("the index was lost, so unsent work in %q cannot be told from the rest", name)
 		}
 	})
 	if err != nil {
@@ -35,7 +39,23 @@ func Forget(core Core, f *tree.Folder, force bool) (err error) {
 		core.ForgetWork(f)
 	})
 	w.folder(f)
+	core.Locked(func() {
+		if !f.Member {
+			f.Forgotten, f.Unlisted = true, true
+			core.ShowAnew(f)
+		}
+	})
 	return core.Settle(true)
+}
+
+// Recall shows the forgotten folders that have been granted again. The core is locked.
+func Recall(core Core, nowNs int64) {
+	for _, f := range core.Folders() {
+		if f.Forgotten && f.Member {
+			f.Forgotten, f.AddedNs = false, nowNs
+			core.ShowAnew(f)
+		}
+	}
 }
 
 // unsentIn lets an ignored directory stand for all that is in it.

@@ -33,6 +33,8 @@ type Core interface {
 	ListAnew(*tree.Folder)
 	// ForgetWork keeps a later restore from having deletions sent again, without the saves that went with them.
 	ForgetWork(*tree.Folder)
+	// ShowAnew follows a change to whether a folder is forgotten.
+	ShowAnew(*tree.Folder)
 	// Drop removes an entry, and DropBytes its content alone.
 	Drop(tree.Key)
 	DropBytes(k tree.Key, bytes int64)
