@@ -68,8 +68,13 @@ func (o *office) stage(ctx context.Context) story.Stage {
 			device := story.Device{Name: name, State: node.State, Mount: node.Mount}
 			device.Stop = func() { p.stop(syscall.SIGTERM) }
 			device.Kill = func() { p.stop(syscall.SIGKILL) }
-			device.Start = func() error {
-				return errors.Join(p.start(), eventually(ctx, name, func() error { return served(filepath.Join(node.Mount, folders[0])) }))
+			isServed := func() error { return served(filepath.Join(node.Mount, folders[0])) }
+			device.Start = func() error { return errors.Join(p.start(), eventually(ctx, name, isServed)) }
+			device.StartResumed = func() error {
+				return errors.Join(p.start(), eventually(ctx, name, func() error {
+					_, err := vouch(ctx, program, "resume", "--state", node.State)
+					return errors.Join(err, isServed())
+				}))
 			}
 			return device, errors.Join(o.enrol(ctx, node, folders...), device.Start())
 		},

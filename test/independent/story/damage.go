@@ -110,8 +110,7 @@ func lostIndex(t *telling, ann, _ user) {
 	t.sync(ann)
 	tree, history := ann.tree(""), ann.log("")
 
-	must(guest.Start())
-	guest.vouch("resume")
+	must(guest.StartResumed())
 	t.sync(guest, ann)
 	t.claim("nothing found on the disk is uploaded", history, ann.log(""))
 	t.claim("every file is current, and an ignored one is kept", ".DS_Store=local, "+tree, guest.tree(""))

@@ -58,6 +58,8 @@ type Device struct {
 	Name, State, Mount string
 	Stop, Kill         func()
 	Start              func() error
+	// StartResumed also ends a pause, which outlasts the client.
+	StartResumed func() error
 }
 
 // Server is a running server.
