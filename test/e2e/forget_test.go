@@ -66,6 +66,8 @@ func TestALostFoldersFilesCountAgainstNoBudget(t *testing.T) {
 	soon(t, "it has heard", func() bool { return strings.Contains(b.Run("status").Stdout, "no longer a member") })
 	b.Run("limit", "--disk", "4MiB").OK()
 	a.Write("../live/today", strings.Repeat("x", 2<<20))
-	soon(t, "the live file is kept whole", func() bool { return strings.Contains(b.Run("du", "live", "--json").Stdout, "\"stored_bytes\": 2097152") })
+	soon(t, "the live file is kept whole", func() bool {
+		return strings.Contains(b.Run("du", "live", "--json").Stdout, "\"stored_bytes\": 2097152")
+	})
 	require.Len(t, b.Read("plate"), 6<<20)
 }
