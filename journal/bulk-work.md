@@ -3,7 +3,7 @@
 ## The problem
 
 Unpacking 10,000 files of 4 KiB took four times as long as on [a file system that does nothing](mount-floor/memory.c), and five times until a colleague had read them. The aim is twice.
-One goroutine answers the kernel, and does some 450 µs of bookkeeping for each file while the program waits. **Trimming took about a sixth off that. Only [the intake](intake.md) reaches the aim, and it is not merged.**
+One goroutine answers the kernel, and does some 450 µs of bookkeeping for each file while the program waits. **Trimming took about a sixth off that. Only [the intake](intake.md) brings the program's own wait within the aim, and it is not merged.**
 
 Times are from a 32-core virtual machine that ran nothing else, though its host did: one build's runs differ by up to 45%. Each is a demo's two devices and servers on one ext4 disk, with the builds taking turns and every byte compared.
 A pair is *until the program returns / until four readers on the other device have read it all*, in seconds.
@@ -37,7 +37,7 @@ Processor time in µs for each file of the untar, by `perf`, in two runs of each
 | Go's scheduler and collector | 270, 264 | 295, 295 | | | | |
 | **All** | 1,426, 1,468 | 1,477, 1,512 | | **All** | 476, 534 | 417, 459 |
 
-The reader also waits for the core's lock: 100 µs a file in an untar, and 85 to 120 in `rm -rf`. No function of ours is over 3% by itself.
+The reader also waits for the core's lock: 100 µs a file in an untar, and 85 to 120 in `rm -rf`. The rest of the profile is flat.
 
 After `tar` ends, the first file shows elsewhere in 0.2 s and the last in 2.0. That is the writer's lock again: queueing, sending and hearing back take 130 to 180 µs a file in turn. Reading them all takes 1.4 s more.
 
