@@ -46,7 +46,7 @@ func plan(p programs, cores int) ([]phase, error) {
 		case slices.Contains(simulated, dir):
 			first.jobs = append(first.jobs, pl.each(job{dir: dir, parallel: cores/3 + 1}, ".")...)
 		case slices.Contains(delicate, dir):
-			third.jobs = append(third.jobs, pl.each(job{dir: dir, parallel: cores/10 + 1}, ".")...)
+			third.jobs = append(third.jobs, pl.each(job{dir: dir, parallel: cores/5 + 1}, ".")...)
 		case strings.HasPrefix(dir, "test/"):
 			second.jobs = append(second.jobs, pl.each(job{dir: dir, parallel: cores/8 + 1}, ".")...)
 		default:
