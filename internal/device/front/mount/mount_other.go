@@ -56,3 +56,6 @@ func (*Mount) Ended() <-chan struct{} { return nil }
 
 // Close has nothing to do.
 func (*Mount) Close() error { return nil }
+
+// HearsExits is false.
+func (*Mount) HearsExits() bool { return false }

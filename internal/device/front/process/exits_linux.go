@@ -101,6 +101,14 @@ var noNewThreads = []unix.SockFilter{
 	{Code: unix.BPF_RET},
 }
 
+// HearsExits reports whether the kernel has told of any process's end.
+func (t *Table) HearsExits() bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.hearExits()
+	return t.exits.works
+}
+
 func (t *Table) gatherExits(pause time.Duration) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
