@@ -108,7 +108,12 @@ func TestAFolderFallsBackOnTheMainConnectionFromItsCursor(t *testing.T) {
 	}
 }
 
-func TestACommitThatWaitsForItsTurnFollowsItsFolderHomeAtOnce(t *testing.T) {
+func TestALateCommitFollowsItsFolderHome(t *testing.T) {
+	t.Run("offered", func(t *testing.T) { followHome(t, true) })
+	t.Run("sent", func(t *testing.T) { followHome(t, false) })
+}
+
+func followHome(t *testing.T, busy bool) {
 	rpctest.Simulate(t, func(t *testing.T) {
 		trust, listeners := rpctest.NewTrust(t), []net.Listener{rpctest.Listen(t), rpctest.Listen(t)}
 		advise := func(conn *rpc.Conn, home int) {
@@ -129,8 +134,12 @@ func TestACommitThatWaitsForItsTurnFollowsItsFolderHomeAtOnce(t *testing.T) {
 					_ = wire.DeviceTurn.Send(conn, &wire.Turn{Folder: folder})
 				}
 			})
-			wire.GatewayCommit.Handle(&mux, func(context.Context, *rpc.Conn, *wire.CommitRequest) (*wire.CommitReply, error) {
-				return &wire.CommitReply{Busy: true}, nil
+			wire.GatewayCommit.Handle(&mux, func(ctx context.Context, conn *rpc.Conn, _ *wire.CommitRequest) (*wire.CommitReply, error) {
+				if i == 0 && !busy {
+					advise(conn, 1)
+					<-ctx.Done()
+				}
+				return &wire.CommitReply{Busy: busy}, ctx.Err()
 			})
 			rpctest.Serve(t, listener, trust.Dialer(identity.Gateway, "g").Credentials, &mux)
 		}
@@ -139,9 +148,9 @@ func TestACommitThatWaitsForItsTurnFollowsItsFolderHomeAtOnce(t *testing.T) {
 		var running sync.WaitGroup
 		running.Go(func() { client.Run(t.Context()) })
 		t.Cleanup(running.Wait)
-		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
 		defer cancel()
-		for range 2 { // The first learns that the folder is busy.
+		for range 2 { // The first learns whether the folder is busy.
 			_, err := client.SendCommit(ctx, &wire.CommitRequest{Folder: folder})
 			require.NoError(t, err)
 		}

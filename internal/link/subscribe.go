@@ -85,9 +85,6 @@ func (c *Client) ask(subscriptions ...*subscription) {
 			to(s.on).Drop = append(to(s.on).Drop, s.folder)
 			if s.on != nil {
 				s.left = s.on.whyLeft()
-				if o := s.on.offers.waiting(s.folder); o != nil {
-					o.answer(false)
-				}
 			}
 		}
 		s.on, s.asked, s.queued = n, true, false

@@ -139,7 +139,7 @@ func TestUnfitAndDrainedGatewaysLeaveTogether(t *testing.T) {
 
 func TestAGatewayThatComesAndGoesStaysAwayLongerEachTime(t *testing.T) {
 	c := newCluster(6)
-	for _, want := range []int{1, firstRest, 4 * firstRest, longestRest, longestRest} {
+	for _, want := range []int{1, shortRest, 4 * shortRest, longestRest, longestRest} {
 		c.reports[5].Fit = false
 		c.run(unfitRounds)
 		c.reports[5].Fit = true
@@ -217,7 +217,7 @@ func TestAGatewayRestsOnlyIfItAloneStaysSlow(t *testing.T) {
 	c.run(1)
 	require.Equal(t, addresses(15), c.table.Gateways)
 	c.lag(0, 15)
-	c.run(firstRest - 1)
+	c.run(slowRest - 1)
 	require.Len(t, c.table.Gateways, 15)
 	c.run(1)
 	require.Len(t, c.table.Gateways, 16, "it is tried again")
@@ -304,4 +304,15 @@ func TestAFailureEndsOnlyTheRestsThatItMust(t *testing.T) {
 	require.Equal(t, addresses(17)[1:], after.Gateways)
 	c.run(2 * slowRounds)
 	require.Same(t, after, c.table)
+}
+
+func TestAZoneThatWasSlowIsSoonTriedAgain(t *testing.T) {
+	c := newCluster(24)
+	c.lag(2*time.Second, 16, 17, 18, 19, 20, 21, 22, 23)
+	c.run(slowRounds)
+	c.lag(0, 16, 17, 18, 19, 20, 21, 22, 23)
+	c.run(shortRest)
+	require.Len(t, c.table.Gateways, 16)
+	c.run(1)
+	require.Len(t, c.table.Gateways, 24)
 }
