@@ -43,13 +43,24 @@ The fleet could not be played once for each, so these come from each change's ow
 | Late answers from peers count | A gateway on 1 Mbit kept its readers for 21 s | 6 s |
 | A device on a "slow link" tries one other gateway | 16 to 19 s for each save of 900 kB | Under 3 s |
 
+**One gateway that is very starved is left no sooner than before, and perhaps later.** `slow-machine.toml` with `--cores gateway1=0 --cores gateway2=0.04`, on a machine at a load of 90 to 290:
+
+| Build | Small saves over 1 s, of 4,790 | Over 10 s | p99 of the worst 5 s, s |
+|---|---|---|---|
+| `290fff5c` | 237, 235 | 0, 0 | 3.2, 5.8 |
+| Calls end in their own time; a first rest of 20 s | 420, 270, 483 | 11, 0, 2 | 9.3, 7.9, 8.7 |
+| A late commit follows its folder; 80 s (kept) | 554, 404 | 4, 0 | 6.1, 7.3 |
+
+The load differed too much to rank the last two. Devices used to leave by themselves after a second of failures, and now wait 5 to 9 s for the planner.
+In one of the last runs the gateway left as silent, which carries no rest, came back 5 s later, and made two deliveries late.
+
 ## Choices
 
 | Question | Chosen | Rejected |
 |---|---|---|
 | A hello while the lease is out | Refused at once, and asked again on the same connection | Holding it at the gateway. The device could not say why it is offline, and old gateways would still refuse |
 | Finding twins | All gateways are asked, in shared batches | One registrar by hash forgets everything just when a zone goes. Letting a known instance in first lets both copies commit for a moment |
-| When to dial a standby | At once only for a folder with two updates in 10 s, or a commit in line | Always: two zones then need more connections than their gateways have files. Lazily from the very start: the handshakes would land in the peak |
+| When to dial a standby | At once only for a folder with two updates in 10 s, or a late commit | Always: two zones then need more connections than their gateways have files. Lazily from the very start: the handshakes would land in the peak |
 | Who paces moves | Each device, by its folder's traffic | The gateways' 600 arrivals a second, which split every busy folder for up to 18 s |
 | Slow or only busy | By the processor time that a late gateway got | By its work, as before: see below |
 | Priority for the lease's goroutine | None | Polling its socket from a timer would jump Go's run queue. The profiles showed no run queue that long |
@@ -76,6 +87,7 @@ An open connection is now left for three reasons: it is silent, it is clogged, o
 
 - **Shares, not rests.** A gateway at a third of its speed should keep a third of its folders. Give each a share in the table, send a folder to its standby if its hash is above that,
   and set the share from work done while saturated. Rests, their growth and `recall` then go, and a zone can return by steps.
+- **A starved gateway is noticed in 5 to 9 s.** Its own report is late too. Its neighbours' polls already time it, and could tell the planner in one round.
 - **One verdict.** A gateway still judges itself (`gateway/leaving`), and the planner only adopts that. Crawls and late events could be lag in the report, leaving `leaving` only the case of a gateway that is cut off.
 - **Idle main connections never move.** After two faults some gateways had 12,000 and the returned zone 900. They cost only files, but a full gateway should ask them to go before it refuses a home's members.
 - **Two zones of the reference fleet do not carry the peak** when an eighth is stolen: they were over 90% busy, with two to three relays a commit. `cluster status` does not say so yet.
