@@ -50,8 +50,13 @@ The gateway's client has eight blocks out, over TLS, and checks none.
 | 2 | 549 | 530 | 109 | 57 ms | 50 ms | 11.4 s |
 | 3 | 627 | 661 | 141 | 48 ms | 54 ms | 12.9 s |
 
-Over HTTPS, in three later runs of `3x` under a load of 340, the front gave 375, 368 and 418 MB/s to the gateway's 467, 442 and 488: 80, 83 and 86%, with no slack.
-`crypto/tls` makes a system call for each 16 KiB, and joining those has not been tried.
+Those are of the first version. This one, in six runs on a quiet 32-core EPYC:
+
+| Front, MB/s | Over HTTPS | Gateway | Upload | First page of 100,000 files | Search | Their zip |
+|---|---|---|---|---|---|---|
+| 1,128–1,268 | 668–716 | 1,082–1,379 | 288–345 | 33–48 ms | 30–56 ms | 6.1–6.5 s |
+
+So HTTPS gave 49 to 65% of the gateway's speed, against a goal of 80%. `crypto/tls` makes a system call for each 16 KiB, and `quiethttp` has since begun to join those, which has not been timed.
 
 The demo's process, with the console, peaked at 204 MB after a 4.6 GB upload, and at 232 MB after its zip.
 A download and an upload of 200 MiB each came through whole while a metadata server, a block server and a gateway were killed.

@@ -69,10 +69,11 @@ func TestDebianPackage(t *testing.T) {
 	require.Contains(t, run(t, root, "cat", "usr/share/bash-completion/completions/vouch"), "__start_vouch")
 	require.FileExists(t, root+"/usr/share/doc/vouch/changelog.gz")
 	require.Empty(t, brokenLinks(t, os.DirFS(root+"/usr/share/doc/vouch")))
+	require.FileExists(t, root+"/usr/lib/vouch/samba/vouch.so")
 
 	units, err := filepath.Glob(root + "/usr/lib/systemd/*/*.service")
 	require.NoError(t, err)
-	require.Len(t, units, 6)
+	require.Len(t, units, 7)
 	for _, unit := range units {
 		// Asking for help checks the unit's command and flags without running it.
 		command := strings.Fields(run(t, root, "sed", "-n", "s|^ExecStart=|"+root+"|p", unit))

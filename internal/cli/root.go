@@ -9,6 +9,7 @@ import (
 
 	"vouch/internal/cli/admincmd"
 	"vouch/internal/cli/devicecmd"
+	"vouch/internal/cli/smbcmd"
 	"vouch/internal/node"
 	"vouch/internal/rpc"
 	"vouch/internal/version"
@@ -23,7 +24,7 @@ func Root() *cobra.Command {
 		Version: version.String(),
 	}
 	addGroup(root, "On a device:", append(devicecmd.Commands(), loginCommand())...)
-	addGroup(root, "Running a cluster:", demoCommand(), serverCommand(), admincmd.Command())
+	addGroup(root, "Running a cluster:", demoCommand(), serverCommand(), smbcmd.Command(), admincmd.Command())
 	root.AddCommand(versionCommand())
 	return root
 }

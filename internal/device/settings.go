@@ -33,6 +33,7 @@ type Settings struct {
 	Paused        bool        `toml:"paused,omitempty" comment:"Start without connecting, until vouch resume."`
 	AllowOther    bool        `toml:"allow_other,omitempty" comment:"Let other users into the mount, as the files' modes allow."`
 	Owner         string      `toml:"owner,omitempty" comment:"Whose the mount's files are: a user's name, or UID:GID."`
+	Hosted        bool        `toml:"hosted,omitempty" comment:"A share host runs this device for a Mac or PC."`
 }
 
 // ErrNotEnrolled means that a directory is not a device's state.

@@ -21,20 +21,26 @@ func (d *Device) serveWatch(ctx context.Context, path string, stream *socket.Str
 			return false, err
 		}
 	}
-	queue, batches := watch.NewQueue(path), gob.NewEncoder(stream)
+	batches := gob.NewEncoder(stream)
+	return false, d.follow(ctx, path, func(batch []watch.Change) error { return batches.Encode(batch) })
+}
+
+// follow is a hosted.Follow.
+func (d *Device) follow(ctx context.Context, path string, each func([]watch.Change) error) error {
+	queue := watch.NewQueue(path)
 	defer d.core.Watch(queue)()
 	var batch []watch.Change
 	for {
 		// The kernel may still show what a change replaced.
 		err := d.settleMount(ctx)
 		if err == nil {
-			err = batches.Encode(batch)
+			err = each(batch)
 		}
 		if err == nil {
 			batch, err = queue.Next(ctx)
 		}
 		if err != nil {
-			return false, err
+			return err
 		}
 	}
 }

@@ -59,6 +59,7 @@ type Change struct {
 type Closer struct {
 	Process Process
 	Status  finished.Status // Running if it called close, and did not just end.
+	Asking  Asking          // If it is a share's client.
 }
 
 // DirEntry is one name in a listing.

@@ -44,6 +44,9 @@ func (a *adapter) opened(out *fuse.OpenOut, flags uint32, handle vfs.Handle, unt
 	// The core's own writes fill a page cache already. Skipping this one saves a copy.
 	// Databases read what they write, but never open with O_TRUNC.
 	fills := flags&unix.O_ACCMODE == unix.O_WRONLY || flags&unix.O_TRUNC != 0
+	if _, isHosted := a.core.(vfs.Hosting); isHosted { // Samba's clients have caches of their own.
+		fills = true
+	}
 	if handle.IsWatched() { // The cache would hide its reads, and add others.
 		out.OpenFlags &^= fuse.FOPEN_KEEP_CACHE
 	}
@@ -184,8 +187,11 @@ func (a *adapter) Release(_ <-chan struct{}, in *fuse.ReleaseIn) {
 	a.untraced.openers.Delete(handleOf(in.Fh))
 }
 
-// Ioctl answers as a disk does when asked whether a file is a terminal.
-func (a *adapter) Ioctl(<-chan struct{}, *fuse.IoctlIn, []byte, *fuse.IoctlOut, []byte) fuse.Status {
+// Ioctl answers as a disk does when asked whether a file is a terminal. A hosted device hears from Samba so.
+func (a *adapter) Ioctl(_ <-chan struct{}, in *fuse.IoctlIn, _ []byte, _ *fuse.IoctlOut, _ []byte) fuse.Status {
+	if host, isHosted := a.core.(vfs.Hosting); isHosted {
+		return status(host.Order(handleOf(in.Fh), in.Cmd))
+	}
 	return fuse.Status(unix.ENOTTY)
 }
 

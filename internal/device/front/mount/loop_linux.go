@@ -12,6 +12,8 @@ import (
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
+
+	"vouch/internal/device/vfs"
 )
 
 const (
@@ -20,7 +22,7 @@ const (
 	// pollFor is how long the reader stays awake after a request. Waking it
 	// costs more than most requests do, and they come in runs.
 	pollFor = 200 * time.Microsecond
-	// A program takes longer than that to fill its next large buffer.
+	// A program takes longer than that to fill its next large buffer, and a share's client to make its next call.
 	pollAfterLargeWrite = time.Millisecond
 	largeWrite          = 128 << 10
 	loneGap             = 20 * time.Millisecond
@@ -168,7 +170,7 @@ func (l *loop) yieldToLoneSave() {
 func (l *loop) serve(b buffer, size int) bool {
 	header, asked := (*fuse.InHeader)(unsafe.Pointer(&b.request()[0])), time.Now()
 	l.pollFor = pollFor
-	if size >= largeWrite {
+	if _, isHosted := l.adapter.core.(vfs.Hosting); isHosted || size >= largeWrite {
 		l.pollFor = pollAfterLargeWrite
 	}
 	var after chan struct{}

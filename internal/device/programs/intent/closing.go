@@ -92,6 +92,7 @@ func (j *Judge) Flush(h *Handle, closer vfs.Closer) {
 	if h.Flushed = true; h.Use != nil {
 		h.Use.ClosedAt = j.cfg.Stopwatch()
 		h.Use.Closed(finished.ID(closer.Process), closer.Status, j.misled, h.Use.ClosedAt)
+		j.judgeCloseOfMany(h, closer.Asking)
 	}
 }
 

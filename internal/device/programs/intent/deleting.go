@@ -67,7 +67,7 @@ func (j *Judge) isDerivedBy(p Process, n Inode) bool {
 
 // noteConsumed ties the deletion of a program's input to its outputs that have yet to be judged. A file of its own making is no input.
 func (j *Judge) noteConsumed(p Process, e tree.File, n Inode) {
-	if e.Agreed == nil || e.Kind != wire.Kind_FILE {
+	if e.Agreed == nil || e.Kind != wire.Kind_FILE || j.isMany(p) {
 		return
 	}
 	for output := range j.core.Drafts() {

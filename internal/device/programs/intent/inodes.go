@@ -9,6 +9,7 @@ import (
 	"vouch/internal/device/rules/finished"
 	"vouch/internal/device/rules/held"
 	"vouch/internal/device/rules/seen"
+	"vouch/internal/device/rules/written"
 	"vouch/internal/device/store/content"
 	"vouch/internal/device/tree"
 	"vouch/internal/wire"
@@ -103,6 +104,7 @@ type Draft struct {
 	lastWriter    Process
 	refused       []refusedWrite
 	syncedChanges uint64
+	sent          *written.Save // By a program that is many, in this run.
 	fsyncs        finished.Fsyncs
 	trace         *held.Trace                                // Nil until a program has read it.
 	printedAt     uint64                                     // One more than Changes when that took its bytes.

@@ -99,6 +99,7 @@ type Judge struct {
 	taint
 	office
 	jobs
+	hosting
 	outdated *simplelru.LRU[outdated, string] // With that name.
 	misled   finished.Errors
 	consumed Inputs
@@ -106,7 +107,7 @@ type Judge struct {
 
 // New returns a Judge, of which nothing may be asked about programs before Load.
 func New(cfg Config) *Judge {
-	j := &Judge{cfg: cfg, core: cfg.Core, rules: cfg.Rules, privacy: newPrivacy(), office: newOffice(), jobs: newJobs(), misled: finished.Errors{}}
+	j := &Judge{cfg: cfg, core: cfg.Core, rules: cfg.Rules, privacy: newPrivacy(), office: newOffice(), jobs: newJobs(), hosting: newHosting(cfg), misled: finished.Errors{}}
 	j.outputs = outputs.New(cfg.Core)
 	j.taint, j.outdated = j.newTaint(), newLRU[outdated, string](maxOutdated)
 	j.consumed = Inputs{Host: cfg.Core, Index: cfg.Index, Table: cfg.Tables.Consumed, Remote: cfg.Remote}

@@ -38,7 +38,7 @@ func newPrivacy() privacy {
 }
 
 func (j *Judge) noteSource(program *seen.Program, f *tree.Folder, place *wire.Place) {
-	if j.sources.Note(program, f.Key(place.Directory), string(place.Name)) {
+	if !program.IsMany() && j.sources.Note(program, f.Key(place.Directory), string(place.Name)) {
 		program.OpenPrivate(f.Id, place.Directory)
 	}
 }
@@ -47,6 +47,9 @@ func (j *Judge) noteSource(program *seen.Program, f *tree.Folder, place *wire.Pl
 func (j *Judge) recallSources() {
 	j.sources = sharing.NewSources[*seen.Program, tree.Key](j.seen.Programs)
 	for program := range j.seen.Programs {
+		if program.IsMany() {
+			continue
+		}
 		files := program.PrivateReadings()
 		for _, f := range j.core.Folders() {
 			for o := range program.Openings {

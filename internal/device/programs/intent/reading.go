@@ -45,9 +45,9 @@ func (j *Judge) OpenToRead(h *Handle) (isWatched bool) {
 		stale := program.Stale(t, seen.Replace)
 		switch {
 		case j.isPartOfOfficeSave(h, e, stale), stale && w.hidesLastSave():
-		case stale && size > 0 && !isWatched:
+		case (stale || program.MustShowReading(t, h.Writable())) && size > 0 && !isWatched:
 			j.rereadings[h], isWatched = program.Reread(t, string(e.Place.GetName()), size), true
-			j.rereadings[h].HoldsOld = j.holdsOld(h.Opener, e)
+			j.rereadings[h].HoldsOld = j.holdsOld(h.Opener, e) || program.IsMany() && !h.Writable()
 		default:
 			j.noteRead(program, n, e.Place, t)
 			w.noteReader(program, t)

@@ -26,6 +26,7 @@ func (j *Judge) Examine(n Inode, accepted bool, isOver func() bool) {
 	if isOver() && accepted {
 		w.Survey, w.Marks = nil, finished.Marks{}
 	} else if isOver() {
+		j.keepHoldForMany(n)
 		j.checkEnd(n)
 	}
 }
@@ -70,6 +71,7 @@ func (j *Judge) noteHold(n Inode, writer *seen.Program) {
 // Seal runs as a draft becomes a save. It returns when its file was made, for Stored.ArrivedNs, or zero.
 func (j *Judge) Seal(n Inode, w *Draft, content *wire.Content) (bornNs int64) {
 	w.isUnheld = w.Held == "" && (w.isUnheld || !w.Truncated && j.savedOf(n).GetMadeFromHeld())
+	j.endRewrite(n)
 	j.noteBackup(w.Author, n, content)
 	w.follows = entry.VersionOf(j.savedOf(n)).Content
 	born, _ := j.births.Peek(n.Number())

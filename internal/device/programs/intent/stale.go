@@ -20,7 +20,7 @@ var NoRevision = make([]byte, wire.IDSize)
 // judgeEdit runs with each edit, once the draft is there. It reports whether the draft's record changed.
 func (j *Judge) judgeEdit(p Process, h *Handle, change Edit) bool {
 	n, w := h.Inode, h.Inode.Draft()
-	if !h.Wrote {
+	if j.noteEditOfMany(h, change); !h.Wrote {
 		h.harm, h.overwriting = seen.Append, seen.Overwriting{}
 	}
 	harm := h.overwriting.Add(change.asSeen(), j.savedSize(n))

@@ -39,7 +39,12 @@ func (j *Judge) newTaint() taint {
 func (j *Judge) noteHeldInputs(h *Handle) {
 	maps.DeleteFunc(j.readHeld, func(n Inode, w *Draft) bool { return n.Draft() != w || w.Held == "" })
 	w, opener := h.Inode.Draft(), finished.ID(h.Opener)
-	if w != nil && w.StaysHeld() && h.Access() != os.O_WRONLY && h.Flags&os.O_TRUNC == 0 {
+	if readsHeld := w != nil && w.StaysHeld() && h.Access() != os.O_WRONLY && h.Flags&os.O_TRUNC == 0; j.isMany(h.Opener) {
+		if readsHeld { // So only a save with such bytes is held or marked.
+			j.noteReader(h.Inode, j.place(h.Opener))
+		}
+		return
+	} else if readsHeld {
 		j.noteHeldRead(h)
 	} else if h.Use == nil {
 		j.noteOtherRead(h)

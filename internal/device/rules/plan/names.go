@@ -8,8 +8,14 @@ import (
 	"golang.org/x/text/unicode/norm"
 )
 
-// Fold returns the same string for names that Windows or macOS would take for one.
+// Fold returns the same string for names that Windows or macOS would take for one, and for a few more. Indexes are sorted by it.
 func Fold(name string) string { return strings.ToLower(norm.NFC.String(name)) }
+
+// Alike reports names that a share takes for one. Windows and Samba compare capitals, which keeps İ from i, and ẞ from ß.
+func Alike(a, b string) bool {
+	capitals := func(name string) string { return strings.ToUpper(norm.NFC.String(name)) }
+	return Fold(a) == Fold(b) && capitals(a) == capitals(b)
+}
 
 var reservedOnWindows = regexp.MustCompile(`(?i)^(con|prn|aux|nul|com[1-9]|lpt[1-9])([.]|$)`)
 

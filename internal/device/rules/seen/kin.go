@@ -12,7 +12,7 @@ func (p *Program) Parent() Process {
 
 // job lists p and those above it in its process group. A wrapper such as timeout makes a group, and no job.
 func (p *Program) job() (line []*Program) {
-	for ; p != nil && len(line) < maxAncestors; p = p.parent {
+	for ; p != nil && !p.info.IsMany && len(line) < maxAncestors; p = p.parent {
 		if line = append(line, p); p.parent != nil && p.parent.info.Group != p.info.Group && !p.info.IsWrapper {
 			break
 		}

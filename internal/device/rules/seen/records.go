@@ -25,6 +25,7 @@ type dated struct {
 }
 
 func (p *Program) put(t Target, r Record) {
+	p.makeRoom()
 	r.Path, r.File = t.Path, t.File
 	if count := len(p.byPath); p.byPath[t.Path] != nil || count < MaxRecords || count < maxStaleRecords && p.Stale(t, Replace) {
 		p.store(r)

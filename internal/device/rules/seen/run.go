@@ -5,7 +5,7 @@ func (p *Program) Run() uint64 {
 	if p != nil && p.parent != nil && p.parent.info.IsWrapper {
 		p = p.parent
 	}
-	if p == nil || p.process == 0 || p.info.Stamp == 0 {
+	if p == nil || p.process == 0 || p.info.IsMany || p.info.Stamp == 0 {
 		return 0
 	}
 	return p.info.Stamp<<32 | uint64(p.process)

@@ -36,6 +36,7 @@ type ProcessInfo struct {
 	Image            uint64  // The same in a process and its forks. Zero if that is unknown.
 	Group            Process // The leader of its process group. Zero if that is hidden.
 	HasTerminal      bool
+	IsMany           bool // It stands for all the programs of another computer.
 	IsKernel         bool
 	HasHiddenParent  bool // Parent is zero only because that cannot be seen, as from a container.
 	// Rests reports whether it has no child just now, and does nothing until some input comes. It may be nil.

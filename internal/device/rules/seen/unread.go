@@ -11,6 +11,9 @@ type saver struct {
 // TakeIn hears that p opens or moves a file, which may be a conflict copy of another. Whoever puts one in its place has decided between them.
 // drafter, if any, has written it since its last save.
 func (p *Program) TakeIn(content Sum, drafter *Program, conflictOf uint64) {
+	if p.IsMany() {
+		return
+	}
 	if p.input, _ = p.table.savers.Peek(content); drafter != nil {
 		p.input = saver{drafter, p.table.now()}
 	}

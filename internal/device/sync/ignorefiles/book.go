@@ -66,7 +66,11 @@ type Book struct {
 	undecided map[tree.Key]*rulesFile
 	unsifted  map[*tree.Folder]bool
 	openings  map[*rulesFile]map[opening]opened // Of such files, by the rules that were unread.
+	also      func(path string, isDir bool) bool
 }
+
+// AlsoIgnore adds a rule of the device's own to those of every folder.
+func (b *Book) AlsoIgnore(matches func(path string, isDir bool) bool) { b.also = matches }
 
 // folder is a folder's own rules, and those of its subdirectories.
 type folder struct {

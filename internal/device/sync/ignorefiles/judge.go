@@ -26,6 +26,9 @@ func (b *Book) matchAt(f *tree.Folder, place *wire.Place, isDir bool) (match sha
 		if match = max(match, r.rules.At(b.now()).Match(path, isDir)); r.rivals.match(path, isDir) && b.hasReadRivals(r) || r.isTop() && sharing.LooksSecret(path, isDir) {
 			match = max(match, sharing.Missing)
 		}
+		if b.also != nil && r.isTop() && b.also(path, isDir) {
+			return sharing.Current
+		}
 	}
 	return match
 }

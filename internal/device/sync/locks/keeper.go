@@ -55,6 +55,7 @@ type Standing struct {
 	Drafted  bool   // It has writes that are not a finished save: in progress, or held.
 	Unsent   bool   // It has changes that are not acknowledged.
 	Deferred string // Why the servers refuse those for now.
+	ReadOnly bool   // Its folder is.
 	Behind   bool   // It has a newer revision than is shown.
 }
 

@@ -12,6 +12,7 @@ import (
 func (g *Guard) Standing(subject File) (s Standing) {
 	f := tree.FolderWithID(g.core, subject.Folder)
 	s.Path, s.Lock, s.Deferred = tree.PathAt(g.core, f, subject.Place), g.Table(f).Of(subject.ID, subject.Place), g.core.Deferral(f).Last().GetMessage()
+	s.ReadOnly = !f.Writer
 	s.Unsent = g.core.IsQueued(f.Key(subject.ID)) || g.core.IsQueued(f.Key(s.Lock.GetFile())) // A deletion outlives its entry.
 	for _, found := range g.FilesOf(f, subject.ID, subject.Place) {
 		e := g.core.Get(f.Key(found.ID))
