@@ -99,7 +99,12 @@ func (p *pace) perSecond(now time.Time, done int64) float64 {
 	return 0
 }
 
+// describe takes a nil unit for work that is counted in hundredths.
 func (p *pace) describe(done, total int64, unit func(int64) string) string {
+	if unit == nil {
+		percent := func(n int64) string { return fmt.Sprint(n, "%") }
+		return percent(done) + outlook(p.perSecond(time.Now(), done), total-done, percent)
+	}
 	return fmt.Sprintf("%s of %s (%d%%)%s", unit(done), unit(total), 100*done/max(total, 1),
 		outlook(p.perSecond(time.Now(), done), total-done, unit))
 }

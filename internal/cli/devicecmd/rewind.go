@@ -82,7 +82,7 @@ type listedRewind struct {
 
 func planRewind(cmd *cobra.Command, at target, request device.RewindRequest) (listedRewind, error) {
 	plan := listedRewind{List: &rewind.List{}}
-	err := readPages(cmd, at, device.CallPlanRewind, request, func(n int64) string { return fmt.Sprint(n, "%") }, func(page device.Plan) error {
+	err := readPages(cmd, at, device.CallPlanRewind, request, nil, func(page device.Plan) error {
 		plan.folder = page.Folder
 		return plan.Add(page.Steps, page.Anew)
 	})
