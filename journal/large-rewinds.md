@@ -24,6 +24,11 @@ ops have ids, and each holds only while its file is as the list showed it. A com
 | Every rewind starts as a light one, and queues only once it passes 20,000 files or 100,000 revisions | A restore waits for nobody, and no estimate is needed |
 | The command and the console keep pages in a nameless file, and the device passes them through | Their memory no longer goes by the files, except those that are left |
 
+## Measured
+
+`go run ./test/metabench rewind` overwrites a million files in a scattered order, and reads the pages one at a time.
+One run on ten cores of a machine at a load of 260: planned in 14.8 s, all pages read after 40 s, and the server grew by 413 MiB. One directory of it took 1.9 s.
+
 ## Checking it
 
 The old planner was kept as an oracle for a while: 900 seeds of random histories with paths, devices, offline saves and clocks going back.
