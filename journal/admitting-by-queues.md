@@ -29,7 +29,17 @@ Quiet, three runs each, with all but the shared questions. Of those, only the si
 | From the acknowledgment | Likewise; 483; 3,429 | 1,323; 1,389; 2,392 |
 | `tenfold-few-folders`: quiet folders' p99 | Did not end; 817; 2,405 | **Did not end; 3,798; 2,593** |
 
-So a starved gateway is no better off, and its quiet folders may be worse. A starved shard carries more, and delivers later.
+A starved shard carries more, and delivers later. **A starved gateway's quiet folders are worse off.** More runs of the last row, with a burst of 2 s, four at a time, on a host that was sometimes busy:
+
+| Quiet folders, ms | Did not end in 55 s | p50 | p99 |
+|---|---|---|---|
+| Before | 4 of 12 | 73 to 553; median 129 | 570 to 4,748; median 1,313 |
+| After | 2 of 6 | 92 to 954; 523 | 1,685 to 4,638; 3,160 |
+| After, with the probe counted nine times and not three | 0 of 6 | 256 to 3,121; 413 | 1,513 to 7,510; 1,991 |
+
+A trace shows why. With a fifth of a core the probe waited 2 to 18 ms, while the flood's large commits spent 150 ms being checked and stored, so most counted as prompt.
+Counting all of that time whenever the probe waits 5 ms should cure it, but brings the old cliff back on a crowded machine with slow disks. It was not tried.
+Time the checking of content by itself instead: it is pure computing, so what it takes beyond its processor time is a queue.
 
 **One cliff is left.** With syncs 150 ms slower the busiest folder's p99 is 2.6 to 4.6 s. The window of stores holds 100 ms of them, and counts the disk's time with the link's: with 400 ms the p99 was 0.57 s.
 A longer span makes quiet folders wait on a full link. Block servers should tell how long their last fsync took, and the span grow by that.
