@@ -54,3 +54,5 @@ The holder now tells each block's length, and 64 MiB may be on its way, a block 
 | 1 MiB | 77, 69 | 77, 77 |
 
 Saves beside the second run kept their median of 6 to 7 ms. Their p99 was 14, 15 and 70 ms before, and 24, 17 and 15 after. Reading many blocks in one call was not needed, and would cut the processor time.
+
+On the reference fleet, in one run of `zone-loss.toml`, each of the four wiped servers then took in 68 to 71 MB/s once saves had ended. That is the allowance. They were not yet whole 70 s after they returned.
