@@ -22,6 +22,10 @@ The small copy of the collapse had pointed at scattered members, which is what r
 | `290fff5c` | Collapse from the silent zone on. Half of the devices had no gateway |
 | With the first five rows below (`6f24821e`) | The slow and the silent zone were survived at over 6,000 ops a second. At the wipe commits stopped for 25 s, because a second metadata server wrongly rebuilt itself |
 | With standbys, lazy moves and resting in one step | No stop: never under 2,300 ops a second. But it did not return to 8,000, and the median arrival took 20 s at the end. Two gateways and a metadata server had 40 to 60% stolen |
+| With rests by processor time (`abdba864`) | No collapse: 6,500 to 7,700 commits a second in each fault, a median of 0.4 s, 263 deliveries late, and all drained by 143 s. The p99 was 48 s, nearly all of it a few busy devices' backlogs, while gateways' lines were empty |
+
+On that last set of machines the plain peak's p99 was **worse: 4.4 s against 2.4 s** for `290fff5c`, with 1 delivery late against 9 and the same median. That is one run each.
+The planner rested five gateways, against one, and each had 25 to 67% stolen around then. A spike came with each rest. Whether the starving or the move made it is not known.
 
 ## Each change by itself
 
@@ -70,7 +74,7 @@ In one of the last runs the gateway left as silent, which carries no rest, came 
 **Resting by lateness flapped.** We let all gateways that were 600 ms late rest at once, up to a third. The planner then changed its table 35 times in 130 s.
 Resting eight made some of the other sixteen late; "work" counts deliveries, and so falls at a gateway that is overloaded; and one failure ended all rests, which began again a second later.
 The runs' own figures gave a better sign. Starved gateways that were saturated got 0.7 to 1.1 cores against a median of 0.9, and healthy ones that were overloaded got 1.7 to 2.0.
-That rule, and the two below, were made from that run's figures and tested in models. The run above did not have them.
+That rule, and the two below, came from that run's figures. With them the planner made 11 changes in the same workload, on other machines.
 
 **Commits stayed behind.** A folder went home, but its commit kept its place in the stand-in's line, which was by then 50 to 100 s long.
 
