@@ -12,6 +12,7 @@ import (
 
 	"vouch/internal/blockcodec"
 	"vouch/internal/device/rules/format"
+	"vouch/internal/identity"
 	"vouch/internal/rpc"
 	"vouch/internal/web/download"
 	"vouch/internal/wire"
@@ -75,6 +76,10 @@ func (w Writer) Upload(ctx context.Context, u Upload) (Saved, error) {
 	case wire.Outcome_CONFLICT_COPY:
 		saved.Conflict = whyCopied(outcomes[last])
 	default:
+		if slices.ContainsFunc(outcomes, func(o *wire.Outcome) bool { return o.Result == wire.Outcome_CONFLICT_COPY }) {
+			saved.Conflict = "the name of one of its directories is locked or taken"
+			break
+		}
 		ctx, cancel := context.WithTimeout(ctx, patience)
 		defer cancel()
 		if made, err := w.Revision(ctx, outcomes[last].Revision); err == nil { // It is saved all the same.
@@ -116,6 +121,8 @@ func (w Writer) receive(ctx context.Context, u Upload) (*received, error) {
 		data := make([]byte, got.content.BlockLength(i))
 		if _, err := io.ReadFull(u.Body, data); err != nil {
 			break
+		} else if i == 0 && !u.Insisted && identity.HoldsSecret(data[:min(len(data), identity.Telling)]) {
+			return nil, Question("it has a key or token of Vouch's, which would work for everyone in the folder")
 		}
 		hash := wire.Sum(data)
 		if got.content.Hashes = append(got.content.Hashes, hash[:]...); i == 0 || i == count-1 {
