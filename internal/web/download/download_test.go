@@ -225,8 +225,9 @@ func TestAnArchivePassesTheOldLimitsInFixedMemory(t *testing.T) {
 }
 
 func TestNoEntryLeadsOutOfItsDirectory(t *testing.T) {
-	for name, want := range map[string]string{`a\b`: `a\b`, `..\..\x`: ".._.._x", `\x`: "_x", `C:\x`: "C：_x", "C:": "C：", "d:x": "d：x", "a..b:": "a..b:"} {
+	for name, want := range map[string]string{`a\b`: `a\b`, `..\..\x`: "..＼..＼x", `\x`: "＼x", `C:\x`: "C：＼x", "C:": "C：", "d:x": "d：x", "a..b:": "a..b:"} {
 		require.Equal(t, want, entryName("", []byte(name)))
 	}
+	require.NotEqual(t, entryName("", []byte("_x")), entryName("", []byte(`\x`)), "one would replace the other")
 	require.Equal(t, "a/C:", entryName("a/", []byte("C:")))
 }

@@ -72,7 +72,7 @@ var drive = regexp.MustCompile(`^([A-Za-z]):`)
 func entryName(prefix string, raw []byte) string {
 	name := string(raw)
 	if parts := strings.Split(name, `\`); parts[0] == "" || strings.HasSuffix(parts[0], ":") || slices.Contains(parts, "..") {
-		name = strings.Join(parts, "_")
+		name = strings.Join(parts, "\uff3c") // Wide, as the colon below.
 	}
 	return drive.ReplaceAllString(prefix+name, "${1}\uff1a") // A wide colon, which a sibling is unlikely to have.
 }
