@@ -23,3 +23,14 @@ func TestAChildsFailedReadingLeavesItsParentStale(t *testing.T) {
 		require.True(t, m.Program(parent).Stale(theirs, seen.Replace))
 	}
 }
+
+func TestAShellLacksNoInputThoughItHasEndedSince(t *testing.T) {
+	const process = 20
+	for _, isShell := range []bool{true, false} {
+		m := newMachine()
+		m.processes[process] = seen.ProcessInfo{Stamp: 1, IsShell: isShell}
+		m.Program(process).FailToRead(theirs)
+		m.processes[process] = seen.ProcessInfo{Stamp: 1}
+		require.Equal(t, !isShell, m.Program(process).LacksInput())
+	}
+}

@@ -58,14 +58,14 @@ func (p *Program) noteIfUnreadable(d *dated) {
 	}
 }
 
-// LacksInput reports whether p has failed to read some file, and has not read that since. A shell keeps no document.
+// LacksInput reports whether p has failed to read some file, and has not read that since.
 func (p *Program) LacksInput() bool {
 	if p == nil {
 		return false
 	}
 	for d := range p.unread {
 		if p.byFile[d.File] == d && d.RevisionOf == unreadable {
-			return !p.isShell()
+			return true
 		}
 		delete(p.unread, d)
 	}

@@ -156,7 +156,11 @@ func (p *Program) CorrectReading(noted, shown Target) {
 
 // FailToRead takes back a Read, also from those that take in p's output. They may still patch the target.
 func (p *Program) FailToRead(t Target) {
-	p.put(t, Record{Glanced: t.Theirs, Source: ByReading, RevisionOf: unreadable})
+	failed := Record{Glanced: t.Theirs, Source: ByReading}
+	if !p.isShell() { // It keeps no document. That is asked now, since nothing tells a shell once it has ended.
+		failed.RevisionOf = unreadable
+	}
+	p.put(t, failed)
 	for _, l := range p.listeners() {
 		if old, knows := l.own(t); knows && old.Content == t.Content && (l.substitutes || old.Source == ByChild) {
 			l.put(t, Record{Glanced: t.Theirs, Source: old.Source})
