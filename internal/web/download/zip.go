@@ -6,6 +6,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"time"
 
 	"vouch/internal/rpc"
 	"vouch/internal/wire"
@@ -36,8 +37,20 @@ type zipper struct {
 	*transfer
 	sender  *Sender
 	archive *archive
-	batch   []*wire.Listed
+	batch   []entry
 	bytes   uint64
+}
+
+type entry struct {
+	*wire.Listed
+	from *page
+}
+
+// page is one listing of the walk.
+type page struct {
+	request *wire.BrowseRequest
+	asked   time.Time
+	still   map[string]bool // The revisions that it had when it was last asked for again.
 }
 
 // walk goes by ids, so a directory that is renamed meanwhile is still whole.
@@ -49,8 +62,9 @@ func (z *zipper) walk(directory uint64, prefix string) error {
 		} else if err != nil {
 			return err
 		}
+		from := &page{request: request.CloneVT(), asked: time.Now()}
 		for _, child := range reply.Listed {
-			if err := z.add(child.Revision, entryName(prefix, child.Revision.Place.Name)); err != nil {
+			if err := z.add(child.Revision, entryName(prefix, child.Revision.Place.Name), from); err != nil {
 				return err
 			}
 		}
@@ -77,7 +91,7 @@ func entryName(prefix string, raw []byte) string {
 	return drive.ReplaceAllString(prefix+name, "${1}\uff1a") // A wide colon, which a sibling is unlikely to have.
 }
 
-func (z *zipper) add(revision *wire.Revision, name string) error {
+func (z *zipper) add(revision *wire.Revision, name string, from *page) error {
 	if revision.Kind == wire.Kind_SYMLINK {
 		return nil
 	} else if len(z.batch) == batchFiles || z.bytes >= batchBytes {
@@ -85,11 +99,33 @@ func (z *zipper) add(revision *wire.Revision, name string) error {
 			return err
 		}
 	}
-	z.batch, z.bytes = append(z.batch, &wire.Listed{Revision: revision, Path: []byte(name)}), z.bytes+revision.Content.GetSize()
+	z.batch, z.bytes = append(z.batch, entry{&wire.Listed{Revision: revision, Path: []byte(name)}, from}), z.bytes+revision.Content.GetSize()
 	if revision.Kind == wire.Kind_DIRECTORY {
 		return z.walk(revision.File, name+"/")
 	}
 	return nil
+}
+
+// confirm fails if a file has been purged since it was listed, which may be hours before its turn. One question covers its whole page.
+func (z *zipper) confirm(e entry) error {
+	if e.Revision.Kind != wire.Kind_FILE {
+		return nil
+	} else if time.Since(e.from.asked) > recheck {
+		reply, err := z.browse(e.from.request)
+		if err != nil && rpc.CodeOf(err) != rpc.NotFound {
+			return err
+		}
+		e.from.asked, e.from.still = time.Now(), map[string]bool{}
+		for _, child := range reply.GetListed() {
+			e.from.still[string(child.Revision.Id)] = true
+		}
+	}
+	if e.from.still == nil || e.from.still[string(e.Revision.Id)] {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(z.ctx, patience)
+	defer cancel()
+	return z.Retains(ctx, e.Revision)
 }
 
 func (z *zipper) flush() error {
@@ -107,7 +143,9 @@ func (z *zipper) flush() error {
 	}
 	for _, entry := range z.batch {
 		z.current.Store(entry.Revision)
-		if err := z.archive.add(entry, func() ([]byte, error) { return blocks.next(z.ctx) }); err != nil {
+		if err := z.confirm(entry); err != nil {
+			return err
+		} else if err := z.archive.add(entry.Listed, func() ([]byte, error) { return blocks.next(z.ctx) }); err != nil {
 			return err
 		}
 	}
