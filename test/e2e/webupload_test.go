@@ -1,6 +1,8 @@
 package e2e
 
 import (
+	"errors"
+	"io"
 	"net/http"
 	"strings"
 	"testing"
@@ -45,4 +47,31 @@ func TestUploadsThatMakeOneDirectoryAtOnceAreNoConflict(t *testing.T) {
 			require.Equal(t, name, v.fetch(200, s.address+"/f/shared/new/deep/"+name+"?download"))
 		})
 	}
+}
+
+func TestARuleThatComesDuringAnUploadStopsIt(t *testing.T) {
+	t.Parallel()
+	s := startSite(t, 1)
+	colleague, ana, address := s.Device(1), s.signIn("ana"), s.address+"/f/shared/rushes.raw"
+	const size = 8 * wire.BlockSize // More than sockets buffer, so the front has begun.
+	body, feed := io.Pipe()
+	request, err := http.NewRequestWithContext(t.Context(), http.MethodPut, address, body)
+	require.NoError(t, err)
+	request.ContentLength = size
+	status := make(chan int, 1)
+	go func() {
+		defer close(status)
+		if response, err := ana.Do(request); err == nil {
+			status <- response.StatusCode
+			response.Body.Close()
+		}
+	}()
+	_, err = feed.Write(make([]byte, size-1))
+	require.NoError(t, err)
+	colleague.Write(".vouchignore", "*.raw\n")
+	colleague.Wait()
+	_, err = feed.Write([]byte{0})
+	require.NoError(t, errors.Join(err, feed.Close()))
+	require.Equal(t, http.StatusConflict, <-status)
+	ana.fetch(404, address)
 }

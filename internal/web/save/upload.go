@@ -54,6 +54,9 @@ func (w Writer) Upload(ctx context.Context, u Upload) (Saved, error) {
 		return Saved{}, err
 	}
 	got, err := w.receive(ctx, u)
+	if err == nil && u.Size > wire.BlockSize { // A rule may have come meanwhile.
+		err = w.admit(ctx, u)
+	}
 	if err != nil {
 		return Saved{}, err
 	}
