@@ -76,7 +76,7 @@ func startGateways(t *testing.T, gateways int, limits gateway.Limits) *cluster {
 // startInZones starts a gateway in each. Without a name, it has a zone to itself.
 func startInZones(t *testing.T, limits gateway.Limits, gateways ...string) *cluster {
 	zones := append(make([]string, 6), gateways...)
-	ctx, cancel := context.WithTimeout(t.Context(), 6*patience)
+	ctx, cancel := context.WithTimeout(t.Context(), 3*patience)
 	t.Cleanup(cancel)
 	c := &cluster{Trust: rpctest.NewTrust(t), t: t, ctx: ctx, ahead: new(atomic.Int64)}
 	var listeners []net.Listener

@@ -38,6 +38,11 @@ func TestAFileOpenedAheadOfItsDownloadIsReadThroughAShortOutage(t *testing.T) {
 }
 
 func TestAReadOnDemandWaitsOutAnOutage(t *testing.T) {
+	t.Run("new", func(t *testing.T) { readThroughAnOutage(t, false) })
+	t.Run("under way", func(t *testing.T) { readThroughAnOutage(t, true) })
+}
+
+func readThroughAnOutage(t *testing.T, underWay bool) {
 	inBubble(t, func(t *testing.T, s *servers) {
 		a, film := s.join("a"), noise(1, 8*wire.BlockSize)
 		a.write("film", film)
@@ -45,12 +50,20 @@ func TestAReadOnDemandWaitsOutAnOutage(t *testing.T) {
 		_, err := a.Evict(a.full("film"), nil)
 		require.NoError(t, err)
 		a.outage = make(chan struct{})
+		read := func() (string, error) { return a.tryRead("film") }
+		if underWay {
+			begun := a.open("film", os.O_RDONLY)
+			defer begun.close()
+			_, err = a.Read(t.Context(), begun.handle, make([]byte, 1), 0)
+			require.NoError(t, err)
+			read = begun.readAll
+		}
 		a.disconnect()
 		defer time.AfterFunc(10*time.Second, func() {
 			a.connect()
 			close(a.outage)
 		}).Stop()
-		text, err := a.tryRead("film")
+		text, err := read()
 		require.NoError(t, err)
 		require.Equal(t, briefly(film), briefly(text))
 	})
