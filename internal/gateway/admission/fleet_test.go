@@ -3,12 +3,15 @@ package admission
 import (
 	"cmp"
 	"container/heap"
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"vouch/internal/testbed/known"
 )
 
 const (
@@ -24,6 +27,8 @@ type fleet struct {
 	events   events
 	gateways [gateways]gateway
 	shards   [shards]queue
+	// mostSeen, if set, is the most that a gateway learns of a commit's wait for its processors.
+	mostSeen time.Duration
 
 	committed [folders]int
 	lateness  []time.Duration // From each acknowledgment to each member.
@@ -102,7 +107,7 @@ func (f *fleet) save(folder, side int, isQuiet bool) {
 		f.after(roundTrip, func() {
 			arrived := f.now
 			f.serve(&own.processor, func() {
-				stored = f.now.Sub(arrived)
+				stored = min(f.now.Sub(arrived), cmp.Or(f.mostSeen, time.Hour))
 				own.line.Pause(f.now, folder)
 				if other.line.Join(f.now, folder, there); !there.Holds() {
 					f.after(100*time.Millisecond, func() { own.line.Leave(f.now, here) })
@@ -195,4 +200,17 @@ func TestAFloodInAFewFoldersDelaysNoOthers(t *testing.T) {
 			require.Less(t, p99(f.quiet), 300*time.Millisecond)
 		})
 	}
+}
+
+// A gateway counts three waits of a probe, which took at most 18 ms on a starved one, and not the time that a commit's content waits to be checked.
+// Once it times that, mostSeen must go: the test above then covers it.
+func TestAFloodDelaysNoOthersOnAGatewayThatOnlyProbesItsProcessors(t *testing.T) {
+	f := newFleet("gateways")
+	f.mostSeen = 3 * 18 * time.Millisecond
+	f.play(5, gateways)
+	var fault error
+	if took := p99(f.quiet); took >= 300*time.Millisecond {
+		fault = fmt.Errorf("quiet folders wait: their p99 is %v", took)
+	}
+	known.Fails(t, "quiet folders wait", fault)
 }

@@ -1,11 +1,14 @@
 package finished
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"vouch/internal/testbed/known"
 )
 
 func (w watch) Routine() (Status, bool) {
@@ -18,7 +21,7 @@ func (w watch) Routine() (Status, bool) {
 func TestEveryStoryEndsAlikeForAProgramInARoutine(t *testing.T) {
 	for name, c := range stories {
 		if strings.Contains(c.story, "a logs") {
-			continue // TestARoutineStillFindsItsLog has those.
+			continue // The next two tests have those.
 		}
 		t.Run(name, func(t *testing.T) {
 			w := play(t, "routine, opens, "+strings.Replace(c.story, "release", "release, release", 1))
@@ -33,6 +36,16 @@ func TestARoutineStillFindsItsLog(t *testing.T) {
 	w.use.Signs = SignsOf("render.err", false)
 	w.step([]string{"a", "writes"})
 	require.True(t, w.use.takesErrors)
+}
+
+func TestARoutinesLogOfErrorsIsWholeWhateverItsName(t *testing.T) {
+	const story = "opens, size 200, a logs, a writes, a ends 255"
+	require.Equal(t, finished, play(t, story).judge(finished))
+	var fault error
+	if verdict := play(t, "routine, "+story).judge(finished); verdict != finished {
+		fault = fmt.Errorf("a whole log is not sent: %+v", verdict)
+	}
+	known.Fails(t, "a whole log is not sent", fault)
 }
 
 func TestARoutineCostsNoLookButThatAtTheClose(t *testing.T) {
