@@ -1,7 +1,7 @@
 # Are the changed tests as strict?
 
 The checker was a model that had written none of these changes. It read the changes since `290fff5c` to existing tests, to the simulator's checker and light devices, and to the independent check. No existing workload had changed.
-This was reading, with a few packages run: no script, fleet or end-to-end test was run for it.
+This was mostly reading: no script or fleet was run for it.
 
 ## Restored
 
@@ -20,7 +20,7 @@ This was reading, with a few packages run: no script, fleet or end-to-end test w
 | The checker: deliveries, races and failures | Three new excuses: `succeededOn`, `madeAnew` and `nameArrived` | Each needs evidence in the history, and the first never covers new content |
 | Light devices | They open a late large file after 5 s by its first bytes, and hurry one of up to 4 MiB | A real core does so. **Counts of late large files do not compare with those of `290fff5c`** |
 | Light devices | An application waits for any download of its file, and so saves fewer stale edits | A real core waits too, though only for a file of one block. Counts of conflicts do not compare either |
-| Tests on a demo | It has a vault, which could heal a loss that a test looks for | Those that rot or delete packs turn it off. Those of rotation, recovery and restores do not, and were not tried without it |
+| Tests on a demo | It has a vault, which could heal a loss that a test looks for | Those that rot or delete packs turn it off. The restore under load and the five of `rolled_back_test.go` keep it, as the default, and passed three times of three without it too. Those of rotation, upgrades, reopening and recovery were not tried so |
 
 Deleted with the behaviour that they tested: advice to move to a home, and the pace of greetings. `40b5fe3f` only resumes a pause, which now outlasts the client, and drops no claim.
 The tests of faults under load run with no vault, as before, so they say nothing of the default.
