@@ -23,34 +23,37 @@ var losses = []faultdisk.Loss{faultdisk.LoseEverything, faultdisk.LoseSome, faul
 // atEveryCrashPoint runs a scenario on a new device for point 1, 2, 3 and so on,
 // until the scenario gets to its end before the power is cut.
 func atEveryCrashPoint(t *testing.T, name string, size int, losses []faultdisk.Loss, scenario func(r *round, point int) (early bool, err error)) {
-	t.Run(name, func(t *testing.T) {
-		t.Parallel()
-		points := 0
-		for early := true; early && !t.Failed(); {
-			points++
-			early = false
-			for _, loss := range losses {
-				synctest.Test(t, func(t *testing.T) {
-					e, err := newEpisode(uint64(points), startVouch, []int{size})
-					defer e.halt()
-					require.NoError(t, err)
-					e.linger = tidyTime
-					time.Sleep(e.linger)
-					e.medium.SetLoss(loss)
-					r := e.newRound()
-					cut, err := scenario(r, points)
-					require.NoError(t, err)
-					early = early || cut
-					r.finish()
-					for _, violation := range e.violations {
-						t.Errorf("loss %d: %v", loss, violation)
-					}
-				})
+	const lanes = 4 // Each takes every fourth point, until one of them comes too late.
+	for lane := range lanes {
+		t.Run(fmt.Sprint(name, ", lane ", lane), func(t *testing.T) {
+			t.Parallel()
+			points := 1 + lane - lanes
+			for early := true; early && !t.Failed(); {
+				points += lanes
+				early = false
+				for _, loss := range losses {
+					synctest.Test(t, func(t *testing.T) {
+						e, err := newEpisode(uint64(points), startVouch, []int{size})
+						defer e.halt()
+						require.NoError(t, err)
+						e.linger = tidyTime
+						time.Sleep(e.linger)
+						e.medium.SetLoss(loss)
+						r := e.newRound()
+						cut, err := scenario(r, points)
+						require.NoError(t, err)
+						early = early || cut
+						r.finish()
+						for _, violation := range e.violations {
+							t.Errorf("loss %d: %v", loss, violation)
+						}
+					})
+				}
 			}
-		}
-		require.Greater(t, points, 3)
-		t.Logf("%d crash points", points)
-	})
+			require.Greater(t, points, 3)
+			t.Logf("up to crash point %d", points)
+		})
+	}
 }
 
 func saving(r *round, p pattern, fsync bool) func() {
