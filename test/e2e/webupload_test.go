@@ -4,6 +4,8 @@ import (
 	"errors"
 	"io"
 	"net/http"
+	"net/url"
+	"os"
 	"strings"
 	"testing"
 
@@ -24,14 +26,60 @@ func TestAnUploadWithOneOfVouchsOwnTokensIsAskedAbout(t *testing.T) {
 	require.Equal(t, token, ana.fetch(200, folder+"notes.txt?download"))
 }
 
-func TestAnUploadSaysThatItsDirectoryBecameAConflictCopy(t *testing.T) {
+func TestNothingIsPutUnderALockedNewDirectory(t *testing.T) {
 	t.Parallel()
 	s := startSite(t, 1)
 	colleague, ana, folder := s.Device(1), s.signIn("ana"), s.address+"/f/shared/"
 	colleague.Run("lock", colleague.Path("v003")).OK()
-	require.Contains(t, ana.ask(200, http.MethodPut, folder+"v003/frame", "mine"), `"conflict"`)
-	ana.fetch(404, folder+"v003/frame")
+	require.Contains(t, ana.ask(409, http.MethodPut, folder+"v003/frame", "mine"), "locked by dev1")
+	require.Contains(t, ana.ask(409, http.MethodPut, folder+"v003/deep/", ""), "locked by dev1")
+	require.Contains(t, ana.submit(409, folder, "do", "mkdir", "name", "v003"), "locked by dev1")
+	require.NotContains(t, ana.fetch(200, folder), "v003")
 	require.NotContains(t, ana.ask(200, http.MethodPut, folder+"v004/frame", "mine"), `"conflict"`)
+	colleague.Run("unlock", colleague.Path("v003")).OK()
+	require.NotContains(t, ana.ask(200, http.MethodPut, folder+"v003/frame", "mine"), `"conflict"`)
+}
+
+func TestAnUploadSaysWhyItIsAConflictCopy(t *testing.T) {
+	t.Parallel()
+	s := startSite(t, 1)
+	colleague, ana := s.Device(1), s.signIn("ana")
+	colleague.Write("file", "theirs")
+	require.NoError(t, errors.Join(os.Mkdir(colleague.Path("directory"), 0o755), os.Symlink("file", colleague.Path("link"))))
+	colleague.Wait()
+	colleague.Run("lock", colleague.Path("new")).OK()
+	for name, reason := range map[string]string{"file": "had changed", "directory": "a directory has", "link": "a symbolic link has", "new": "locked by dev1"} {
+		require.Contains(t, ana.ask(200, http.MethodPut, s.address+"/f/shared/"+name, "mine"), reason)
+	}
+}
+
+func TestANewNameThatADeviceWouldKeepToItselfIsAskedAbout(t *testing.T) {
+	t.Parallel()
+	s := startSite(t, 1)
+	colleague, ana, folder := s.Device(1), s.signIn("ana"), s.address+"/f/shared/"
+	colleague.Write(".vouchignore", "/app/*.cache\n")
+	colleague.Wait()
+	ana.ask(200, http.MethodPut, folder+"app/settings", "key")
+	rename := func(status int, from, to string) string {
+		t.Helper()
+		shown := firstMatch(t, `name="shown" value="([^"]*)"`, ana.fetch(200, folder+from))
+		form := url.Values{"do": {"rename"}, "shown": {shown}, "name": {to}}.Encode()
+		return ana.ask(status, http.MethodPost, folder+from, form, "Content-Type", "application/x-www-form-urlencoded", "Accept", "text/html")
+	}
+	require.Contains(t, rename(409, "app/settings", "a.cache"), "ignores")
+	require.Contains(t, rename(409, "app", ".ssh"), "secret")
+	require.Contains(t, ana.submit(409, folder+"app/", "do", "mkdir", "name", ".aws"), "secret")
+	rename(200, "app/settings", "plain")
+	question := rename(409, "app/plain", ".env")
+	ana.fetch(404, folder+"app/.env")
+
+	answer := []string{firstMatch(t, `<button name="(\w+)">Do it anyway`, question), ""}
+	for _, field := range []string{"do", "shown", "name"} {
+		answer = append(answer, field, firstMatch(t, `name="`+field+`" value="([^"]*)"`, question))
+	}
+	ana.submit(200, folder+"app/plain", answer...)
+	colleague.Wait()
+	require.Equal(t, "key", colleague.Read("app/.env"))
 }
 
 func TestUploadsThatMakeOneDirectoryAtOnceAreNoConflict(t *testing.T) {

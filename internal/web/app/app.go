@@ -118,7 +118,11 @@ func fail(w http.ResponseWriter, r *http.Request, me *person, err error) {
 	case r.Method == http.MethodPut:
 		refuseUpload(w, r, status, text, err)
 	case wantsPage(r):
-		render(w, status, "error", view{"Title": http.StatusText(status), "Me": me, "Text": text, "Braked": isBraked(err)})
+		page := view{"Title": http.StatusText(status), "Me": me, "Text": text, "Braked": isBraked(err)}
+		if _, isQuestion := errors.AsType[save.Question](err); isQuestion {
+			page["Asked"] = r.PostForm
+		}
+		render(w, status, "error", page)
 	default:
 		http.Error(w, sentence(text), status)
 	}

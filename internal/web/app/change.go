@@ -26,7 +26,7 @@ func (a *App) change(ctx context.Context, w http.ResponseWriter, r *http.Request
 	case "share":
 		return addLink(ctx, w, r, me, f.FolderID(), path)
 	case "mkdir":
-		err = writer.MakeDirectory(ctx, path, nameIn(r))
+		err = writer.MakeDirectory(ctx, path, nameIn(r), r.PostForm.Has("insist"))
 	case "undelete":
 		err = writer.Undelete(r.Context(), path)
 	case "approve", "discard":
@@ -53,7 +53,7 @@ func changeShown(ctx context.Context, r *http.Request, f folder, writer save.Wri
 	case do == "delete":
 		return writer.Delete(ctx, shown.Revision)
 	case do == "rename":
-		return writer.Rename(ctx, shown.Revision, nameIn(r))
+		return writer.Rename(ctx, shown.Revision, nameIn(r), r.PostForm.Has("insist"))
 	}
 	switch other, err := f.revision(ctx, r.PostFormValue("other")); {
 	case err != nil:

@@ -29,20 +29,26 @@ func (w Writer) admit(ctx context.Context, u Upload) error {
 	case u.Insisted:
 		return nil
 	}
-	reply, err := w.Browse(ctx, &wire.BrowseRequest{Path: u.Path, Nearest: true})
+	return w.question(ctx, u.Path, u.Body == nil)
+}
+
+// question asks about a new path that a device would keep to itself.
+func (w Writer) question(ctx context.Context, path []byte, isDirectory bool) error {
+	names := bytes.Split(path, []byte("/"))
+	reply, err := w.Browse(ctx, &wire.BrowseRequest{Path: path, Nearest: true})
 	switch {
 	case rpc.CodeOf(err) == rpc.NotFound:
 		return errInTheWay
-	case err != nil || bytes.Equal(reply.Found.Path, u.Path): // What syncs already goes on syncing.
+	case err != nil || bytes.Equal(reply.Found.Path, path): // What syncs already goes on syncing.
 		return err
-	case sharing.LooksSecret(string(u.Path), u.Body == nil):
+	case sharing.LooksSecret(string(path), isDirectory):
 		return Question("it looks like a secret, and everyone in the folder would get it")
 	}
 	for start := 0; start <= len(reply.Found.Path)+1 && len(names) > 0; start, names = start+len(names[0])+1, names[1:] {
-		rules, err := w.rulesIn(ctx, u.Path[:start])
+		rules, err := w.rulesIn(ctx, path[:start])
 		if err != nil {
 			return err
-		} else if (rules != nil || start == 0) && rules.Match(string(u.Path[start:]), u.Body == nil) {
+		} else if (rules != nil || start == 0) && rules.Match(string(path[start:]), isDirectory) {
 			return Question("the folder ignores such files")
 		}
 	}

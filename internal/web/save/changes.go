@@ -1,9 +1,11 @@
 package save
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"fmt"
+	"path"
 	"slices"
 	"time"
 
@@ -22,6 +24,7 @@ type Gateway interface {
 	Put(context.Context, *wire.PutBlockRequest) error
 	Keep(context.Context, *wire.KeepRequest) error
 	SendCommit(context.Context, *wire.CommitRequest) (*wire.CommitReply, error)
+	Locks(context.Context, *wire.LocksRequest) (*wire.LocksReply, error)
 }
 
 // Writer is one browser in one folder.
@@ -77,6 +80,26 @@ func whyCopied(outcome *wire.Outcome) string {
 	return cmp.Or(outcome.Reason, "the file had changed since you saw it")
 }
 
+// lockOn names the holder of another device's lock on a name, if there is one.
+func (w Writer) lockOn(ctx context.Context, place *wire.Place) (holder string, _ error) {
+	reply, err := w.Gateway.Locks(ctx, &wire.LocksRequest{Folder: w.FolderID()})
+	for _, lock := range reply.GetLocks() {
+		if lock.Device != w.Device.Name && lock.Place.EqualVT(place) {
+			return wire.Author(lock.User, lock.Device), nil
+		}
+	}
+	return "", err
+}
+
+// checkUnlocked refuses a new name at which the shard would make a conflict copy.
+func (w Writer) checkUnlocked(ctx context.Context, place *wire.Place) error {
+	holder, err := w.lockOn(ctx, place)
+	if holder != "" {
+		return refusal("the name %q%s%s", place.Name, wire.LockedBy, holder)
+	}
+	return err
+}
+
 // Restore saves an old revision's content on top of the one that was shown as the newest.
 func (w Writer) Restore(ctx context.Context, shown, old *wire.Revision) error {
 	if old.Deleted || old.Kind != shown.Kind {
@@ -113,27 +136,29 @@ func (w Writer) KeepCopy(ctx context.Context, copied, original *wire.Revision) e
 }
 
 // Rename gives a file another name in its directory. That also keeps a conflict copy for good.
-func (w Writer) Rename(ctx context.Context, shown *wire.Revision, name []byte) error {
+func (w Writer) Rename(ctx context.Context, shown *wire.Revision, name []byte, insisted bool) error {
 	now, err := w.Browse(ctx, &wire.BrowseRequest{File: shown.File})
 	if err != nil {
 		return err
 	}
 	op := change(wire.Op_MOVE, now.Found.Revision)
 	op.Place = &wire.Place{Directory: op.Place.Directory, Name: name}
-	return w.place(ctx, op)
+	directory := now.Found.Path[:bytes.LastIndexByte(now.Found.Path, '/')+1]
+	return w.place(ctx, op, directory, insisted)
 }
 
 // MakeDirectory adds an empty one.
-func (w Writer) MakeDirectory(ctx context.Context, parent, name []byte) error {
+func (w Writer) MakeDirectory(ctx context.Context, parent, name []byte, insisted bool) error {
 	reply, err := w.Browse(ctx, &wire.BrowseRequest{Path: parent})
 	if err != nil {
 		return err
 	}
-	return w.place(ctx, creation(wire.Kind_DIRECTORY, reply.Found.Revision.File, name, 0o755, time.Now().UnixNano()))
+	op := creation(wire.Kind_DIRECTORY, reply.Found.Revision.File, name, 0o755, time.Now().UnixNano())
+	return w.place(ctx, op, reply.Found.Path, insisted)
 }
 
-// place applies an op that needs a free name.
-func (w Writer) place(ctx context.Context, op *wire.Op) error {
+// place applies an op that needs a free name in the directory with that path.
+func (w Writer) place(ctx context.Context, op *wire.Op, directory []byte, insisted bool) error {
 	if err := wire.CheckName(op.Place.Name); err != nil {
 		return rpc.Errorf(rpc.Invalid, "%v", err)
 	}
@@ -141,10 +166,17 @@ func (w Writer) place(ctx context.Context, op *wire.Op) error {
 	case rpc.OK:
 		return refusal("the name %q is taken", op.Place.Name)
 	case rpc.NotFound:
-		return w.apply(ctx, op)
 	default:
 		return err
 	}
+	if err := w.checkUnlocked(ctx, op.Place); err != nil {
+		return err
+	} else if !insisted {
+		if err := w.question(ctx, []byte(path.Join(string(directory), string(op.Place.Name))), op.Kind == wire.Kind_DIRECTORY); err != nil {
+			return err
+		}
+	}
+	return w.apply(ctx, op)
 }
 
 // Undelete brings back a file or a tree, as it was just before it was deleted.

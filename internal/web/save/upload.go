@@ -36,7 +36,7 @@ type Upload struct {
 	Insisted          bool // Its person has answered a Question.
 }
 
-// Question is why an upload is not saved unless its person insists. A device would keep such a file to itself.
+// Question is why a change is not made unless its person insists. A device would keep such a file to itself.
 type Question string
 
 func (q Question) Error() string { return string(q) }
@@ -63,7 +63,7 @@ func (w Writer) Upload(ctx context.Context, u Upload) (Saved, error) {
 	if got.found, err = w.checkEnd(ctx, got); err != nil {
 		return Saved{}, err
 	}
-	request, err := w.plan(ctx, u, got)
+	request, occupant, err := w.plan(ctx, u, got)
 	if err != nil || len(request.Ops) == 0 {
 		return Saved{}, err
 	}
@@ -77,7 +77,7 @@ func (w Writer) Upload(ctx context.Context, u Upload) (Saved, error) {
 	case wire.Outcome_DROPPED, wire.Outcome_REFUSED:
 		return saved, refusal("%s", outcomes[last].Reason)
 	case wire.Outcome_CONFLICT_COPY:
-		saved.Conflict = whyCopied(outcomes[last])
+		saved.Conflict = w.whyBeside(ctx, request.Ops[last], occupant, outcomes[last])
 	default:
 		if slices.ContainsFunc(outcomes, func(o *wire.Outcome) bool { return o.Result == wire.Outcome_CONFLICT_COPY }) {
 			saved.Conflict = "the name of one of its directories is locked or taken"
@@ -90,6 +90,24 @@ func (w Writer) Upload(ctx context.Context, u Upload) (Saved, error) {
 		}
 	}
 	return saved, nil
+}
+
+// whyBeside explains a conflict copy, for which the shard gives a reason only if a living file is locked.
+func (w Writer) whyBeside(ctx context.Context, op *wire.Op, occupant *wire.Revision, outcome *wire.Outcome) string {
+	switch {
+	case outcome.Reason != "" || occupant != nil && occupant.Kind == wire.Kind_FILE:
+		return whyCopied(outcome)
+	case occupant != nil && occupant.Kind == wire.Kind_DIRECTORY:
+		return "a directory has that name"
+	case occupant != nil:
+		return "a symbolic link has that name"
+	}
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	if holder, _ := w.lockOn(ctx, op.Place); holder != "" { // It is saved all the same.
+		return "its name" + wire.LockedBy + holder
+	}
+	return "its name was taken or locked"
 }
 
 // received is an upload's content. It keeps the blocks that a check of its format reads most.
@@ -170,15 +188,15 @@ func (w Writer) checkEnd(ctx context.Context, got *received) (format.Finding, er
 	return found, err
 }
 
-// plan looks at the folder as it is once the bytes have come.
-func (w Writer) plan(ctx context.Context, u Upload, got *received) (*wire.CommitRequest, error) {
+// plan looks at the folder as it is once the bytes have come. It also returns what has a file's name, if anything.
+func (w Writer) plan(ctx context.Context, u Upload, got *received) (_ *wire.CommitRequest, existing *wire.Revision, _ error) {
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	reply, err := w.Browse(ctx, &wire.BrowseRequest{Path: u.Path, Nearest: true})
 	if rpc.CodeOf(err) == rpc.NotFound {
-		return nil, errInTheWay
+		return nil, nil, errInTheWay
 	} else if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	request, nearest := &wire.CommitRequest{Cursor: reply.Head, Blocks: got.inline}, reply.Found.Revision
 	directory := nearest.File
@@ -187,24 +205,30 @@ func (w Writer) plan(ctx context.Context, u Upload, got *received) (*wire.Commit
 		request.Ops, directory = append(request.Ops, op), op.File
 	}
 	if u.Body != nil {
-		existing, place := nearest, nearest.Place
+		place := nearest.Place
+		existing = nearest
 		if last := len(request.Ops) - 1; last >= 0 {
 			existing, place, request.Ops = nil, request.Ops[last].Place, request.Ops[:last]
 		}
 		op, err := w.opFor(ctx, u, got, place, existing)
 		if err != nil {
-			return nil, err
+			return nil, nil, err
 		}
 		if request.Ops = append(request.Ops, op); got.inline == nil {
 			request.Uploaded = []uint32{uint32(len(request.Ops) - 1)}
 		}
 	} else if nearest.Kind != wire.Kind_DIRECTORY {
-		return nil, errInTheWay
+		return nil, nil, errInTheWay
+	}
+	if len(request.Ops) > 0 && request.Ops[0].Kind == wire.Kind_DIRECTORY { // Each file of a drop would get its own copy of it.
+		if err := w.checkUnlocked(ctx, request.Ops[0].Place); err != nil {
+			return nil, nil, err
+		}
 	}
 	for _, op := range request.Ops {
 		op.SavedNs = u.Dropped.UnixNano() // So one approval at the brake covers a whole drop.
 	}
-	return request, nil
+	return request, existing, nil
 }
 
 var errInTheWay = refusal("a file has the name of one of its directories")
