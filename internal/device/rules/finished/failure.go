@@ -17,8 +17,8 @@ func (h *history) brokeOff(p *program, save Save) bool {
 	switch {
 	case !p.status.failed(), p.movedOn, save.Journaled, h.isLog(p, save), h.answered(p, save):
 		return false
-	case !h.written && !save.Emptied:
-		return false // It only made sure that the file exists, as for a lock.
+	case !h.written && !save.Emptied && (save.SizeBefore > 0 || !p.command.has(habits.KeepsStumps)):
+		return false // It only made sure that the file exists, as for a lock. rsync makes none but to fill it.
 	case habits.IsGit.Of(p.command.tool()) && save.isGitMessage():
 		return false // It fails because the message was left empty.
 	case p.command.has(habits.Compiles) && strings.HasSuffix(save.Name, ".d"):

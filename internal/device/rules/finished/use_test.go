@@ -116,6 +116,8 @@ func (w *world) step(words []string) {
 		w.save.HasControlFile = true
 	case "backdated":
 		w.save.Backdated = true
+	case "new":
+		w.save.SizeBefore, w.save.Emptied = 0, false
 	case "kept":
 		w.save.Emptied = false
 	case "synced":
@@ -304,6 +306,8 @@ var stories = map[string]struct {
 	"a subshell ends with false":       {"a runs bash, a forked, a writes, a ends 1", finished},
 	"a hidden program seems to rest":   {"a hides, a catches INT, a writes, a closes, release, later", undecided},
 	"rsync's code never comes":         {"backdated, a runs rsync, a writes, a closes, a drops unsignalled, waited 2s", brokeOff},
+	"rsync fails before a first byte":  {"new, size 0, a runs rsync, a closes, a drops 2", brokeOff},
+	"rsync copies an empty file":       {"new, size 0, a runs rsync, a closes, a drops 0", finished},
 	"rsync copies a file of 1970":      {"backdated, a runs rsync, a writes, a closes, a drops 0", finished},
 	"a hidden log":                     {"a hides, a closes, a writes, a ends 2, a ends 2", finished},
 	"a hidden program's output":        {"a hides, a closes, a writes, a ends 2", brokeOff},
