@@ -3,6 +3,7 @@ package files_test
 import (
 	"crypto/x509"
 	"encoding/pem"
+	"errors"
 	"os"
 	"path/filepath"
 	"strings"
@@ -12,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"vouch/internal/identity"
+	"vouch/internal/testbed/known"
 )
 
 func ownSecrets(t *testing.T) (token, key, authority string) {
@@ -72,5 +74,23 @@ func TestAFileWithATokenSyncsOnceThatIsGoneOrAccepted(t *testing.T) {
 		a.write("farm.sh", token+" --disk 1TiB")
 		require.Len(t, requireSame(a, b), 2)
 		require.Zero(t, a.Status().Held)
+	})
+}
+
+func TestATokenThatIsRenamedFromAnIgnoredNameStays(t *testing.T) {
+	token, _, _ := ownSecrets(t)
+	inBubble(t, func(t *testing.T, s *servers) {
+		a, b := s.join("a"), s.join("b")
+		a.write(".vouchignore", "*.local\n")
+		settle(a, b)
+		a.write("farm.local", token)
+		time.Sleep(time.Minute)
+		a.rename("farm.local", "farm.sh")
+		time.Sleep(time.Minute)
+		var fault error
+		if b.tree()["farm.sh"] == token {
+			fault = errors.New("a colleague has the token")
+		}
+		known.Fails(t, "has the token", fault)
 	})
 }
