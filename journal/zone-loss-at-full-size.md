@@ -29,3 +29,18 @@ A device without a gateway made only 0.55 handshakes a second, since the gateway
 
 **Wrong guesses.** The study on one machine blamed scattered homes and resent content. Both are here, but the first peaked in the slow zone, which the fleet survived, and the second is not what the processors were doing.
 That copy had a 25th of the devices and an eighth of the metadata servers' processor time, so its leader was never the limit.
+
+## On one machine
+
+**The cause has a test on a simulated clock:** `TestAZonesDevicesMakeFewHandshakesWhileNoGatewayCanServeThem`. It allows each device the one handshake in four seconds that the fleet can make. `290fff5c` made 448 where it allows 144.
+
+**The collapse itself has no fair copy yet.** We tried [12,000 devices](zone-crowd.toml) with a silent zone, once each, on a machine at a load of 80 to 400.
+
+| Cores of each metadata server; gateway | Saves a second | Build | Result |
+|---|---|---|---|
+| 0.2; 0.35 | 200 | `290fff5c` | No collapse: 13,000 dials, and a p99 of 2.3 s |
+| 0.1; 0.2 | 100 | `290fff5c` | A storm of dials, up to 5,600 a second, and no recovery in 240 s |
+| The same | 100 | `2a38c813`, with paced handshakes | Up to 3,600 a second, and no recovery in 130 s |
+| The same, with no fault | 100 | `290fff5c` | It keeps up, but the metadata servers use 97% of their caps |
+
+So the second setting leaves nothing to recover with, and cannot tell a cure from none. Try 0.15 next. [The fleet](fleet-old-and-new.md) could tell.
