@@ -27,7 +27,14 @@ ops have ids, and each holds only while its file is as the list showed it. A com
 ## Measured
 
 `go run ./test/metabench rewind` overwrites a million files in a scattered order, and reads the pages one at a time.
-One run on ten cores of a machine at a load of 260: planned in 14.8 s, all pages read after 40 s, and the server grew by 413 MiB. One directory of it took 1.9 s.
+
+| Machine | Planned, against a goal of 10 s | All pages read | The server grew by, against 500 MiB | One directory |
+|---|---|---|---|---|
+| 32 quiet cores of an AMD EPYC | 8.9, 9.7, 9.5 s | 28, 30, 30 s | 511, 521, 564 MiB | 1.6, 1.7, 1.7 s |
+| Ten cores, at a load of up to 260 | 14.8, 13.4 s | 40, 39 s | 413, 371 MiB | 1.9, 1.9 s |
+
+So the goal for memory is missed by up to 13%. The plan itself is under 200 MiB, and the rest is probably the collector's headroom, which was not profiled.
+The last release, run in turn with the first row, never got to the end within the 130 s allowed. About 90 s of that go on making the files, so it gave no figure. Ten million were not run.
 
 ## Checking it
 
