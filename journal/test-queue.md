@@ -11,13 +11,18 @@ tests that decide by the clock. The 445 scripts then ran alone, 13 at a time, on
 |---|---|---|
 | Phases that never overlap | A simulated clock cannot be starved, so those tests go flat out. The others then meet no compiler but their own | `nice`, as before: it does not keep memory or the disk free |
 | The machine's run queue admits the next job | Tests differ a hundredfold in cost, and a table of weights would be right for one machine. A quarter of the cores' worth always run, so another program's load cannot stop the tests | Weights from measured processor time. On a loaded machine they came out a third of the truth, since the wall time grows and the work does not |
-| Longest first, by `lengths.tsv` | The longest job is two minutes. The table only orders, so a stale one costs time and nothing else | |
+| Longest first, by `lengths.tsv` | A few jobs take minutes. The table only orders, so a stale one costs time and nothing else | |
 | An ext4 image for each job | A client's `syncfs` flushed every other test's writes. Making and mounting one takes 36 ms | tmpfs is quicker still, but has no page cache to bypass and no fsync to get wrong |
 | A job fails unless its own test's name passes | Scripts are subtests, which no program lists. A wrong pattern would otherwise pass | |
 | `GOMAXPROCS` is left alone | With 4 in place of 32, three tests took 15.4 and 16.2 s of processor time against 19.7 and 18.1. That is not worth testing less of the product's concurrency | |
 
 The first trial ran 863 jobs on the real clock, nine at a time, beside other work that kept the load at 100 to 250. None failed.
 It also ran 79 of `test/e2e`'s tests against a raced product, and found no race. Those cost three times the plain ones, and one took 340 s, so 17 cheap ones that reach much of the product stay.
+
+**Twelve minutes are out of reach so.** A whole run has 6,500 s of processor time on simulated clocks and, under other load, 15,500 on the real one. That is 11 minutes of 32 cores with none idle, before compiling and linting, which took 6 with a cold cache.
+The first phase took 274 s on a quiet machine, once a scenario of 357 s had been dealt into four lanes. What is left is to spend less: the scripts, `test/apps` twice, and `device/files` under the race detector are over half of it.
+
+**A wrong guess:** that 24 runnable threads would fill three quarters of 32 cores. Threads wake in bursts, so 14 jobs ran and two fifths of the machine was idle. The bound is now 40.
 
 ## The harness
 

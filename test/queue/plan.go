@@ -38,7 +38,7 @@ var racedTests = strings.Join([]string{
 // Any package that is not named here counts as on the real clock.
 func plan(p programs, cores int) ([]phase, error) {
 	first := phase{name: "on a simulated clock", least: cores, most: cores}
-	second := phase{name: "on the real clock", isOnRealClock: true, least: cores/4 + 1, most: cores * 5 / 4, busy: cores * 3 / 4}
+	second := phase{name: "on the real clock", isOnRealClock: true, least: cores/4 + 1, most: cores * 5 / 4, busy: cores * 5 / 4}
 	third := phase{name: "on a quiet machine", isOnRealClock: true, least: 1, most: cores/5 + 1, busy: cores / 4}
 	pl := planner{programs: p}
 	for _, dir := range slices.Sorted(maps.Keys(p.tests)) {
