@@ -13,6 +13,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
@@ -134,6 +135,8 @@ func (r *rig) plugIn() {
 	r.run("mv", r.image+".next", r.image)
 	r.run("mount", "-o", r.options, r.image, r.mountedAt)
 	r.Restart("dev1")
+	// A real cut ends a pause, which is kept in the machine's memory.
+	require.Eventually(r.t, func() bool { return r.sick.Run("resume").Code == 0 }, testbed.Patience, 20*time.Millisecond)
 	r.sick.Wait()
 }
 
