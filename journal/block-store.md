@@ -78,7 +78,7 @@ save's path. A busy lane does not, since it would write every byte twice and sha
 
 ## Growth
 
-`go run ./test/blockbench index DIR ENTRIES` has the figures in [the manual](../docs/blocks.md). Memory is the
+`go run ./test/blockbench index DIR ENTRIES` has the figures in [the manual](../internal/blocks/README.md). Memory is the
 128 MiB cache and the memory tables. A clean start reads one row for each pack. A start after a crash replays
 at most the memory tables, about 40 to 65 µs a record, mostly index look-ups with a cold cache.
 

@@ -13,7 +13,7 @@ A check that is back and fails is [marked](../docs/testing.md#writing-a-test), a
 | `TestRandomChangesConverge` let one blind write excuse its author's marks on any file | Only on a file that holds what was written blindly |
 | The hung block server's test could measure no connection | It must measure one |
 | Gateways' tests moved to a simulated clock, where work takes no time | `.ci/test` also runs the three that bound their queues on the real clock and TCP, with the machine to themselves as before. Under load a fourth, which allows no refusal, failed twice of three times |
-| `TestAWriterCanStartTheNextClient` started it from `/` | It starts inside the mount. Under `-as-user` a shell starts it, which asks for its directory before any client runs, as [the manual](../docs/farms.md) says |
+| `TestAWriterCanStartTheNextClient` started it from `/` | It starts inside the mount. Under `-as-user` a shell starts it, which asks for its directory before any client runs, as [the manual](../docs/farm.md) says |
 | The marked test of a file that is unpacked long before its rule was deleted | It is back, with 12 s where it had 60 |
 | `doc.tmp` was expected to come back after `accept doc` | [A marked fault](bugs/held-file-moved-over-another-takes-its-save.md) |
 | A displaced file no longer had to leave once its rules were mended | A marked fault. `status` must name it, and `accept` must send it |
@@ -26,7 +26,7 @@ A check that is back and fails is [marked](../docs/testing.md#writing-a-test), a
 | Change | Why |
 |---|---|
 | The campaign drops every "replaced a save" problem | Its checker uses problems only to excuse a loss as told, so dropping one excuses less |
-| The campaign's editors may get a conflict copy after the device's last reader missed a save, and one round opens the file first | That is [the rule](../docs/programs.md#stale-programs), which keeps a colleague's edit that was replaced before. The excuse reaches only needless copies, and no check of a loss. The editors' rounds still save without opening |
+| The campaign's editors may get a conflict copy after the device's last reader missed a save, and one round opens the file first | That is [the rule](../internal/device/programs/README.md#stale-programs), which keeps a colleague's edit that was replaced before. The excuse reaches only needless copies, and no check of a loss. The editors' rounds still save without opening |
 | Offline, `log.1` may be missing after a rotation | The test asks for the exact tree, with both files' bytes. Before, the name showed bytes that it never had |
 | Two more marked leaks were deleted | A likely secret now stays, with tests. A plain name whose rule never comes is the same as one that has none |
 | A careful ruin passes the brake | [The two histories](brake.md#a-careful-ruin) have the same calls and bytes |
@@ -39,5 +39,5 @@ A check that is back and fails is [marked](../docs/testing.md#writing-a-test), a
 ## What the stricter tests showed
 
 With fewer rights and no process connector, "killed as it pipes" left in silence in 1 run of 6, at a load of 100. So had "a quick step in a loop", once before.
-Those rows slept for 0.2 s so that the file was opened first. A consumer that is starved for longer finds no producer, which is [the stated limit](../docs/programs.md#limits) and has rows of its own.
+Those rows slept for 0.2 s so that the file was opened first. A consumer that is starved for longer finds no producer, which is [the stated limit](../internal/device/programs/README.md#limits) and has rows of its own.
 The four producers now wait on a named pipe until the file is open. The first guess, that the 100 ms in which a failure is taken for a producer's had run out, was wrong: that user hears of no failures.

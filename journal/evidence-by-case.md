@@ -2,7 +2,7 @@
 
 **Problem.** The manual listed every case of the rules, in 4,700 words on three pages. Each fix added a clause, and a reader could not find the rule.
 
-**Choice.** [One page](../docs/programs.md) has the rules, the evidence and the limits. The cases are in the tests. These are the lists as they stood then, and they are not kept up to date.
+**Choice.** [One page](../internal/device/programs/README.md) has the rules, the evidence and the limits. The cases are in the tests. These are the lists as they stood then, and they are not kept up to date.
 
 ## When a save has finished
 

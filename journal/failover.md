@@ -1,7 +1,7 @@
 # Failing over without a collapse
 
-**Problem.** At full size, losing a zone stopped commits for minutes after every server was back. [docs/homes.md](../docs/homes.md) and
-[the protocol](../docs/protocol.md#moving-to-another-gateway) say what was built.
+**Problem.** At full size, losing a zone stopped commits for minutes after every server was back. [docs/homes.md](../docs/protocol.md#homes) and
+[the protocol](../docs/protocol.md#homes) say what was built.
 
 **The cause,** from profiles of `290fff5c` on the reference fleet:
 

@@ -186,7 +186,7 @@ the process, and page sums were taken from it and not from the program's buffer.
 | Only at the next start | Leaves the upload of damage |
 | In place, before the slot is stored | The slot then waits behind a slow disk, unguarded |
 | Page sums taken at the write, and handed down to the store | One pass instead of three. But a stream need not start on a page, and a short last page's sum must change in one step with the length. Not built |
-| **In a private copy, while the slot before is being stored** | Chosen. Its cost was not timed apart; [the mount's figures](../docs/performance.md#in-the-mount) include it |
+| **In a private copy, while the slot before is being stored** | Chosen. Its cost was not timed apart; [the mount's figures](earlier-figures.md#in-the-mount) include it |
 
 ## The last pass
 

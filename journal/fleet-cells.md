@@ -18,7 +18,7 @@ The rest of this entry is the page as it stood, so "today" means the release `aa
 | [Large file](#hot-folder-and-large-file) | Each block read about once for each gateway. Small saves keep their p99 | Reads met. **Missed** for small saves: 97 ms, from about 44 | Passed |
 
 Save-to-last runs from when a save was due until its content is readable everywhere. The checker's 10 s run from its commit until each
-member has heard of it, so a run can miss the goal and pass the checker. [sizing.md](../docs/sizing.md) covers scale-out and stored data.
+member has heard of it, so a run can miss the goal and pass the checker. [sizing.md](../docs/deploy.md#sizing) covers scale-out and stored data.
 
 ## Machines and method
 
@@ -36,7 +36,7 @@ member has heard of it, so a run can miss the goal and pass the checker. [sizing
 | C | 38 | 6 | 2 | 388 | 16,362 |
 | D | 6 | 0 | 0 | 68 | 0 |
 
-They are virtual machines on shared AMD EPYC hosts. Their speeds differ by up to a factor of two and change from minute to minute, and their network is a tunnel in software that uses their cores. Each figure is from one run, with clock error of at most 20 ms. A and B ran commit `b7b95e3`, and C and D `9811ccf`. [simulation.md](../docs/simulation.md) defines the measures, and what full and light devices do.
+They are virtual machines on shared AMD EPYC hosts. Their speeds differ by up to a factor of two and change from minute to minute, and their network is a tunnel in software that uses their cores. Each figure is from one run, with clock error of at most 20 ms. A and B ran commit `b7b95e3`, and C and D `9811ccf`. [simulation.md](../internal/sim/README.md) defines the measures, and what full and light devices do.
 
 **Where this is easier than a real studio:**
 
@@ -120,7 +120,7 @@ Both ran on D, with their own smaller fleets and not beside the peak load.
 | A gateway that waits for the block servers sends devices away, and keeps content that missed its ride for 20 s | The burst, and gateways' memory |
 | One gateway's waiting fetches never hold all commits. Small content is held back at 600 ms of lag, not 0.8 or 1.5 s | The burst |
 | Servers allow for their own slowness before they ask another or take a detour | The burst, and failures |
-| A device whose updates wait 2 s behind content [reconnects](../docs/protocol.md#on-a-slow-link), and opens bulk connections | The burst, and the large file |
+| A device whose updates wait 2 s behind content [reconnects](../docs/protocol.md#when-updates-lag), and opens bulk connections | The burst, and the large file |
 | The client's later fixes and speed work | Full devices, and the power cut |
 
 Peak, failure and power cut also came before the looser rule for holding commits that the burst on C had.

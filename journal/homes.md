@@ -2,7 +2,7 @@
 
 **Problem.** Devices picked gateways at random, so on 24 gateways a save was relayed 5.4 times for 10.2 deliveries. Gateways sent 1.9 times what devices received,
 on machines whose links were the limit, and each gateway added made more work. [scale-out.md](scale-out.md) had rejected moving *devices*: memberships are random, so no
-placement of whole devices helps. Moving *folders*, each on a connection of its own, does. [docs/homes.md](../docs/homes.md) says what was built.
+placement of whole devices helps. Moving *folders*, each on a connection of its own, does. [docs/homes.md](../docs/protocol.md#homes) says what was built.
 
 All runs here were on one machine that other work kept at a load of 45 to 115, so only counts and bytes are evidence.
 

@@ -29,7 +29,7 @@ Each result is the number of cases that broke the rule, of those that it applied
 |  | Every mount, every `STATE/files` and every `log` ends equal to the history, with nothing pending, held or open. The other folders end as the office has them | 0 of 23,396 | 0 of 74,407 |
 | 5. Ninety days | After a last collection with no grace, `cat` returns every revision of the run | 0 of 5,762 | 0 of 14,370 |
 |  | `fsck` never counts a missing block while all servers answer. At the end `scrub` and `fsck` exit 0, and `--repair` is never used | 0 of 16 | 0 of 101 |
-| 6. Real work is kept | A save that met a crash, a lost index or rot is uploaded or in quarantine, as [What survives](../docs/integrity.md#what-survives) says | 0 of 681 | 0 of 4,036 |
+| 6. Real work is kept | A save that met a crash, a lost index or rot is uploaded or in quarantine, as [What survives](../internal/device/store/README.md#what-survives) says | 0 of 681 | 0 of 4,036 |
 |  | A killed writer's bytes are accepted or end in quarantine, where items stay readable and unchanged | 0 of 648 | 0 of 3,174 |
 |  | No whole revision that the servers have under that name is quarantined | 0 of 430 | 0 of 2,823 |
 | Faults cost only time | Every node dies when killed and serves again after every fault, unaided, and every added server joins and retires | 0 of 498 | 0 of 4,077 |
@@ -44,15 +44,15 @@ A story plays a passage of the manual whose outcome is exact, while the servers 
 | Passage | Includes | Separate machines | One machine |
 |---|---|---|---|
 | [History](../docs/using.md#history) | Offline saves of 1 byte to 4 MiB + 1, `restore` of a revision and of a deleted tree, `rewind` with `--dry-run` and `--device`, and undoing it | 0 of 23 | 0 of 178 |
-| [Collisions](../docs/syncing.md#when-changes-collide) | Nineteen pairs of changes, equal ones and touches among them, `conflicts resolve`, and a stale editor that pauses within its save, while the client may be killed and its index or `seen` lost. Editors that outlive their directory, or a state directory put back from a backup | 0 of 66 | 0 of 462 |
-| [Verdicts](../docs/integrity.md#the-verdicts) | Which drafts are torn and which held, `accept` of held, overtaken and open files, `discard`, a resumed append, `quarantine restore`, two writers of one file, a client killed with 13 MiB written to an open file | 0 of 27 | 0 of 154 |
-| [Damage](../docs/integrity.md#the-verdicts) | Rot that is read, scrubbed or met offline, strays, times, a lost save, incidents, and a [rebuild](../docs/integrity.md#a-lost-or-stale-index) that adopts, quarantines and undoes what it should | 0 of 58 | 0 of 213 |
-| [SQLite](../docs/syncing.md#databases) | A killed writer in WAL mode and in a transaction, and a colleague's change meanwhile | 0 of 16 | 0 of 64 |
-| [Arrival](../docs/syncing.md#when-a-change-arrives) | A save, a move, a deletion and 300 new files reach an idle device within 10 s, with no `wait` | 0 of 28 | 0 of 112 |
+| [Collisions](../internal/device/sync/README.md#when-changes-collide) | Nineteen pairs of changes, equal ones and touches among them, `conflicts resolve`, and a stale editor that pauses within its save, while the client may be killed and its index or `seen` lost. Editors that outlive their directory, or a state directory put back from a backup | 0 of 66 | 0 of 462 |
+| [Verdicts](../internal/device/store/README.md#the-verdicts) | Which drafts are torn and which held, `accept` of held, overtaken and open files, `discard`, a resumed append, `quarantine restore`, two writers of one file, a client killed with 13 MiB written to an open file | 0 of 27 | 0 of 154 |
+| [Damage](../internal/device/store/README.md#the-verdicts) | Rot that is read, scrubbed or met offline, strays, times, a lost save, incidents, and a [rebuild](../internal/device/store/README.md#a-lost-or-stale-index) that adopts, quarantines and undoes what it should | 0 of 58 | 0 of 213 |
+| [SQLite](../internal/device/sync/README.md#databases) | A killed writer in WAL mode and in a transaction, and a colleague's change meanwhile | 0 of 16 | 0 of 64 |
+| [Arrival](../internal/device/sync/README.md#when-a-change-arrives) | A save, a move, a deletion and 300 new files reach an idle device within 10 s, with no `wait` | 0 of 28 | 0 of 112 |
 | [Files on demand](../docs/using.md#files-on-demand) | `evict` and `pin`, EIO offline, unsent work kept, an open file keeping its revision | 0 of 12 | 0 of 42 |
 | [The mount](../docs/using.md#how-the-mount-differs-from-a-disk) | Bits, times, attributes, both kinds of link, links that swap names with directories, locks, holes, unusual names, `.vouchignore`, refusals, two folders | 0 of 70 | 0 of 259 |
 | [Permissions](../docs/using.md#permissions) | EROFS for a reader, its unsent work kept and sent later, removal, folders hidden from others, a token that works once and expires | 0 of 36 | 0 of 126 |
-| [A lost laptop](../docs/operations.md#a-lost-laptop) | 5 s after its revocation a device fetches, hears and sends nothing | 0 of 16 | 0 of 56 |
+| [A lost laptop](../docs/access.md#a-lost-laptop) | 5 s after its revocation a device fetches, hears and sends nothing | 0 of 16 | 0 of 56 |
 | [Two failures](../docs/guarantees.md#when-two-fail) | Two lost metadata disks: saves queue, one disk put back is enough, and `cluster recover` with a survivor that is up to date, or behind. Devices then end alike, and what was lost is in its author's quarantine | 0 of 25 | 0 of 175 |
 | A large file | 300 MiB through kills of its author, a block server and its reader, an edit in place, rot and eviction | 0 of 8 | 0 of 56 |
 

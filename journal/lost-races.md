@@ -85,7 +85,7 @@ Three full devices at 300 saves a second, behind gateways that took in 20 Mbit/s
 
 ## What waits and what gives way, as built
 
-A revision waits while the file has a change of this device's that is unsent, is being written or held, or is [a database with a hot journal](../docs/syncing.md#databases).
+A revision waits while the file has a change of this device's that is unsent, is being written or held, or is [a database with a hot journal](../internal/device/sync/README.md#databases).
 A save that has lost to it moves to a provisional conflict name at once, even if it has been sent, so that the winner shows. The servers still decide:
 if they merge the two after all, the copy goes, unless it was edited or moved meanwhile. That waits until a device that has reconnected has read the log, and while it may only read the folder.
 Any other queued change gives way too, within a second: a new directory merges, a deleted one comes back, and anything else steps aside to a conflict name.

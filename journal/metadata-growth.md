@@ -1,7 +1,7 @@
 # Metadata as history grows
 
 **Problem.** Commit latency, memory and restart time should stay flat from 1 to 100 million revisions. The first release got to
-55 million, where it held 2.9 GiB and fell behind, and loading more took too long to try. [docs/sizing.md](../docs/sizing.md) has
+55 million, where it held 2.9 GiB and fell behind, and loading more took too long to try. [docs/sizing.md](../docs/deploy.md#sizing) has
 today's figures.
 
 **Memory.** Nothing leaked. The block cache was 1 GiB and filled as the data grew. Without cgo it lives on Go's heap, which the

@@ -1,7 +1,7 @@
 # What grows with the number of servers
 
 **Problem.** Four times the servers carried 2.1 times the commits, against a goal of 3.2, and broke promise 4.
-[docs/sizing.md](../docs/sizing.md#scale-out) has today's figures.
+[docs/sizing.md](earlier-figures.md#scale-out) has today's figures.
 
 ## A fair test on one machine
 

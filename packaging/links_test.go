@@ -21,14 +21,18 @@ var (
 	notInAnchor = regexp.MustCompile(`\]\([^)]*\)|[^\pL\pN _-]`)
 )
 
-// brokenLinks lists the links of the manual and the journal that lead to no file, or to no heading in it.
+// brokenLinks lists the links of all pages that lead to no file, or to no heading in it.
 func brokenLinks(t *testing.T, tree fs.FS) (broken []string) {
 	var pages []string
-	for _, pattern := range []string{"*.md", "docs/*.md", "journal/*.md", "journal/*/*.md"} {
-		found, err := fs.Glob(tree, pattern)
-		require.NoError(t, err)
-		pages = append(pages, found...)
-	}
+	require.NoError(t, fs.WalkDir(tree, ".", func(name string, entry fs.DirEntry, err error) error {
+		if err == nil && entry.IsDir() && slices.Contains([]string{".git", "node_modules"}, entry.Name()) {
+			return fs.SkipDir
+		}
+		if path.Ext(name) == ".md" {
+			pages = append(pages, name)
+		}
+		return err
+	}))
 	require.Contains(t, pages, "README.md")
 	for _, page := range pages {
 		text, err := fs.ReadFile(tree, page)

@@ -59,7 +59,7 @@ func TestSlowMembersMakeNoSoundOneLateBehindAThinLink(t *testing.T) {
 	known.Fails(t, "they took", fault)
 }
 
-// BenchmarkAGibibyteTo500Members gives the figures of docs/sizing.md.
+// BenchmarkAGibibyteTo500Members gives the figures of docs/deploy.md.
 func BenchmarkAGibibyteTo500Members(b *testing.B) {
 	for _, c := range spreads {
 		b.Run(c.name, func(b *testing.B) {

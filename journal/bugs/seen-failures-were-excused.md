@@ -18,7 +18,7 @@
 | Every step that exits with an error counts | 14 | `grep absent f \| wc -l`, a loop whose last test is false, `rm absent \|\| true` |
 | A subshell's 1, and that of a command too quick to be named, take a second sign (kept) | 12 | Four scripts that themselves exit with 1 just after the save; `rm absent \|\| true` and its like; a program whose helper fails while the file is open |
 
-Of the sick jobs, three stay silent. Each is [a limit](../../docs/programs.md#limits), with its twin.
+Of the sick jobs, three stay silent. Each is [a limit](../../internal/device/programs/README.md#limits), with its twin.
 
 - A picture that replaces another waits like any save: until its program rests, or for 250 ms of its work.
 - A `wget` that fails has all its undated downloads of the last minute marked.

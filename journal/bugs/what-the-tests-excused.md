@@ -4,7 +4,7 @@ A model listed eleven ways in which the tests at `4751ec8` could hide a fault. T
 
 | They | Now |
 |---|---|
-| Could fail the independent check on a second conflict copy, and ran fixed seeds only | The [known causes](107-second-conflict-copy.md) are fixed. CI still runs one seed, since a seed does not replay. [Fresh ones](../../docs/independent-check.md#fresh-seeds) are run by hand, and still find faults |
+| Could fail the independent check on a second conflict copy, and ran fixed seeds only | The [known causes](107-second-conflict-copy.md) are fixed. CI still runs one seed, since a seed does not replay. [Fresh ones](../../test/independent/README.md#fresh-seeds) are run by hand, and still find faults |
 | Gave old results as those of the final code | The page names their commit, and the features that the check leaves out |
 | Skipped a hidden program's backup three times | They run |
 | Left out endings that the client cannot see | Those that can be learnt count as doubt. The rest are still left out, and a marked test shows that fault on an old kernel |

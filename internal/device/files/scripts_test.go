@@ -17,7 +17,7 @@ import (
 	"vouch/internal/device/rules/report"
 )
 
-// TestTheRulesOfPrograms plays testdata/programs, which follows docs/programs.md. Each line there is one story:
+// TestTheRulesOfPrograms plays testdata/programs, which follows internal/device/programs/README.md. Each line there is one story:
 //
 //	WHO VERB ARGUMENTS; ... => VERDICT, ...
 //

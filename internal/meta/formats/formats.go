@@ -28,7 +28,7 @@ const (
 	AttributeMerge = 5 // Extended attributes merge by name.
 	KeptKinds      = 5 // A write turns no file into a link.
 	PlannedRewinds = 5 // A rewind is held to its list.
-	WeighedHarm    = 5 // Harm is weighed as docs/brake.md says, and dated by the time of save.
+	WeighedHarm    = 5 // Harm is weighed as docs/attention.md says, and dated by the time of save.
 	Damage         = 5 // What passed the brake is kept until it is undone.
 	Tickets        = 5
 	LockReleases   = 5

@@ -1,4 +1,4 @@
-// Command audit checks Vouch's promises from outside. See docs/independent-check.md.
+// Command audit checks Vouch's promises from outside. See test/independent/README.md.
 package main
 
 import (

@@ -15,7 +15,7 @@ import (
 // Rule is one testable consequence of a promise, whose number it starts with.
 type Rule string
 
-// The rules. docs/independent-check.md says what each demands.
+// The rules. test/independent/README.md says what each demands.
 const (
 	Acknowledged Rule = "1 acknowledged saves are in the history"
 	Stable       Rule = "1 history never changes"

@@ -213,7 +213,7 @@ func (c *checker) checkHistory() {
 }
 
 // momentary is how long a multi-step save may take and still count as one.
-// docs/syncing.md gives it 5 s, and the client may start its clock early.
+// internal/device/sync/README.md gives it 5 s, and the client may start its clock early.
 const momentary = 4900 * time.Millisecond
 
 // removed reports whether an application on r's device had taken name away,

@@ -37,7 +37,7 @@ func (c *checker) checkMarks() {
 }
 
 // markedInstead reports whether r's mark names a colleague whose save lies beneath it, and whose program failed.
-// docs/doubt.md has a late mark go to the save that is on top by then.
+// docs/attention.md has a late mark go to the save that is on top by then.
 func (c *checker) markedInstead(r *revision, reason string, failed map[uint64]bool) bool {
 	for beneath := r.parent; beneath != nil; beneath = beneath.parent {
 		if save := c.author[beneath.shape]; save != nil && save.Node != c.author[r.shape].Node && strings.Contains(reason, save.Node) {
@@ -48,7 +48,7 @@ func (c *checker) markedInstead(r *revision, reason string, failed map[uint64]bo
 }
 
 // followsHeld reports whether a save is shorter than the last good file, and the next on its device after an
-// unfinished save of that file whose draft was read there. docs/programs.md has such a save marked.
+// unfinished save of that file whose draft was read there. internal/device/programs/README.md has such a save marked.
 func (f *facts) followsHeld(save *event) bool {
 	for _, last := range slices.Backward(f.family[record.Family(save.Save.Path)]) {
 		if last.Node != save.Node || last.Save.Path != save.Save.Path || !last.Start.Before(save.Start) {

@@ -11,7 +11,7 @@ import (
 
 const (
 	promised = 10 * time.Second
-	// reconnecting is how long a device may take to find a gateway, by docs/integrity.md.
+	// reconnecting is how long a device may take to find a gateway, by internal/device/store/README.md.
 	reconnecting = 5 * time.Second
 	// syncing is how long a download may be shown before it is on the disk. The same page gives it a second.
 	syncing = 3 * time.Second

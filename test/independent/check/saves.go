@@ -89,7 +89,7 @@ func (c *checker) mayHaveHidden(save *event, r *revision) bool {
 
 func renamed(name string) string { return record.Family(name) + record.RenamedMark }
 
-// checkKept follows the table "What survives" in docs/integrity.md.
+// checkKept follows the table "What survives" in internal/device/store/README.md.
 func (c *checker) checkKept(e *event, kept bool) {
 	settled := c.settled(e.Node, e.End)
 	struck := func(kinds ...record.FaultKind) bool { return c.struck(e.Node, kinds, e.Start, settled) }

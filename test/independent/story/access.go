@@ -8,7 +8,7 @@ import (
 	"time"
 )
 
-// neighbours follows docs/sites.md. A removed member asks for a file that it knows of, and that its neighbour has.
+// neighbours follows docs/deploy.md. A removed member asks for a file that it knows of, and that its neighbour has.
 func neighbours(t *telling, ann, _ user) {
 	guest, ann := t.guest(ann)
 	defer guest.Stop()
@@ -46,7 +46,7 @@ func neighbours(t *telling, ann, _ user) {
 	t.claim("it receives no byte from anyone", before, guest.status().Received)
 }
 
-// people follows "Grants" and "People" in docs/people.md.
+// people follows "Grants" and "People" in docs/access.md.
 func people(t *telling, ann, _ user) {
 	guest, ann := t.guest(ann)
 	defer guest.Stop()

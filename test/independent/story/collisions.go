@@ -7,7 +7,7 @@ import (
 	"time"
 )
 
-// collisions plays "When changes collide" in docs/syncing.md, and `vouch conflicts resolve`.
+// collisions plays "When changes collide" in internal/device/sync/README.md, and `vouch conflicts resolve`.
 // Each case starts from a/f.txt=0 and b/g=0. Bob is offline, so Ann's change is first.
 func collisions(t *telling, ann, bob user) {
 	write := func(name, text string) func(user) { return func(u user) { u.write(name, text) } }

@@ -29,7 +29,7 @@ func (u user) reports(name string) bool {
 	return slices.ContainsFunc(u.status().Problems, func(p record.Problem) bool { return p.Path == filepath.Join(u.dir, name) })
 }
 
-// damage follows Touch, Rot and Lost in "The verdicts" of docs/integrity.md, and "Scrubbing".
+// damage follows Touch, Rot and Lost in "The verdicts" of internal/device/store/README.md, and "Scrubbing".
 func damage(t *telling, ann, bob user) {
 	const page = 4096
 	text := noise(100 * page)
@@ -88,7 +88,7 @@ func damage(t *telling, ann, bob user) {
 	}
 }
 
-// lostIndex follows "A lost or stale index" in docs/integrity.md.
+// lostIndex follows "A lost or stale index" in internal/device/store/README.md.
 func lostIndex(t *telling, ann, _ user) {
 	guest, ann := t.guest(ann)
 	defer guest.Stop()

@@ -17,7 +17,7 @@ func (u user) rows(name string) string {
 	return got(u.sql(name, "pragma integrity_check", "select n from t order by n"))
 }
 
-// databases follows "Databases" in docs/syncing.md.
+// databases follows "Databases" in internal/device/sync/README.md.
 func databases(t *telling, ann, bob user) {
 	const create, die = "create table t(n, padding); insert into t values(1, '')", ".system kill -KILL $PPID"
 	got(ann.sql("wal.db", "pragma journal_mode = wal", create))

@@ -27,7 +27,7 @@ func (u user) setAside(name string) (ids, texts []string) {
 	return ids, texts
 }
 
-// drafts follows "The verdicts" in docs/integrity.md.
+// drafts follows "The verdicts" in internal/device/store/README.md.
 func drafts(t *telling, ann, bob user) {
 	for _, name := range []string{"accepted", "discarded", "emptied", "overtaken", "patched", "resumed"} {
 		ann.write(name, "old")
@@ -69,7 +69,7 @@ func drafts(t *telling, ann, bob user) {
 	t.claim("an open file can be accepted", "line", bob.read("open"))
 }
 
-// twoWriters follows "When a change leaves" in docs/syncing.md.
+// twoWriters follows "When a change leaves" in internal/device/sync/README.md.
 func twoWriters(t *telling, ann, bob user) {
 	ann.write("pair", "....")
 	t.sync(ann, bob)
@@ -88,7 +88,7 @@ func twoWriters(t *telling, ann, bob user) {
 	t.claim("as one revision", 2, len(bob.log("pair")))
 }
 
-// killedClient follows "What survives" in docs/integrity.md, and a lasting pause in docs/using.md.
+// killedClient follows "What survives" in internal/device/store/README.md, and a lasting pause in docs/using.md.
 func killedClient(t *telling, ann, _ user) {
 	guest, ann := t.guest(ann)
 	defer guest.Stop()

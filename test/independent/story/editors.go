@@ -10,7 +10,7 @@ import (
 	"time"
 )
 
-// slowEditors plays the saves of a stale program in "When changes collide" of docs/syncing.md, with a pause between their steps.
+// slowEditors plays the saves of a stale program in "When changes collide" of internal/device/sync/README.md, with a pause between their steps.
 func slowEditors(t *telling, ann, bob user) {
 	saveSlowly(t, ann, bob, func() { time.Sleep(time.Second) })
 	outliveDirectory(t, ann, bob)

@@ -7,7 +7,7 @@ import (
 	"time"
 )
 
-// largeFile takes a file of 75 blocks through "What survives" and "The verdicts" in docs/integrity.md,
+// largeFile takes a file of 75 blocks through "What survives" and "The verdicts" in internal/device/store/README.md,
 // and "Files on demand" in docs/using.md.
 func largeFile(t *telling, ann, bob user) {
 	const size, block = 300<<20 + 17, 4 << 20

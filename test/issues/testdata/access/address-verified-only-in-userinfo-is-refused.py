@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""docs/signin.md: a first sign-in needs "such an address verified". The provider has verified Ana's, and says so at its UserInfo endpoint,
+"""docs/access.md: a first sign-in needs "such an address verified". The provider has verified Ana's, and says so at its UserInfo endpoint,
 where OpenID Connect puts the claims of the scope `email` in this flow. Its ID token has her name and address, but no `email_verified`.
 
 CONTROL=1: the ID token has no name either, so UserInfo is asked.

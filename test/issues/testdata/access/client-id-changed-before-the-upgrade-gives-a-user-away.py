@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""SI2, docs/signin.md: an account's tie to its user "outlasts a new client id at the same issuer".
+"""SI2, docs/access.md: an account's tie to its user "outlasts a new client id at the same issuer".
 
 The sixth release ($VOUCH_V6) set the new client id, and everything is then upgraded. Nobody has signed in since, as laptops need not.
 CONTROL=1: `signin set` is repeated after the upgrade.

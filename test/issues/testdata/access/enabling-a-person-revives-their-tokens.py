@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""docs/signin.md: being disabled "ends ... the unused tokens and farm tokens that the person made" in the console.
+"""docs/access.md: being disabled "ends ... the unused tokens and farm tokens that the person made" in the console.
 
 A farm token is made under Ana's account, which is then disabled. `token list` calls it revoked. She is enabled again, which is also
 how a user is given to another account. CONTROL=1: she stays disabled.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""docs/audits.md: a wipe keeps "All that it has changed, if the servers were restored while it was away ... If the laptop is found,
+"""docs/access.md: a wipe keeps "All that it has changed, if the servers were restored while it was away ... If the laptop is found,
 enrol it again and it sends what it kept."
 
 Ana's saves are acknowledged after the night's backup, and her laptop goes missing. The cluster is restored, and the laptop is

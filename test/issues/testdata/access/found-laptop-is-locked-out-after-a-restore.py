@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""docs/signin.md: `vouch login` over the same state "keeps the device's name, files and unsent saves", unless a wipe is outstanding.
+"""docs/access.md: `vouch login` over the same state "keeps the device's name, files and unsent saves", unless a wipe is outstanding.
 
 After the backup a laptop is lost, wiped, found and logged in again. The cluster is restored, while Ana has an unsent save.
 The restore repeats the finished wipe as a new one, for a key that nobody has. CONTROL=1: it was revoked with no wipe.

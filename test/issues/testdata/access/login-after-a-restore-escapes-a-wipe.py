@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""docs/signin.md: "The login is refused while a wipe is outstanding". A laptop logs in again after a backup, which is then restored.
+"""docs/access.md: "The login is refused while a wipe is outstanding". A laptop logs in again after a backup, which is then restored.
 It is ordered wiped, and Ana logs in on it before its client has run.
 
 CONTROL=1: the backup comes after the second login.

@@ -3,7 +3,7 @@
 
 HOW=full: it is revoked, and her login fails since its disk has only 4 KiB free. She makes room, and logs in again.
 HOW=restore: it logs in again after a backup, and the servers are then restored from that backup. She logs in again.
-If that is refused, an administrator revokes it, as docs/signin.md says for a lost key, and she tries once more.
+If that is refused, an administrator revokes it, as docs/access.md says for a lost key, and she tries once more.
 CONTROL=1: the disk has room; the backup comes after the login.
 """
 import os

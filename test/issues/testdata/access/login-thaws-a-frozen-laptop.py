@@ -2,7 +2,7 @@
 """`freeze` stops a device's commits until an administrator thaws it, and the device cannot approve its own work.
 
 Ana's laptop is frozen, with 40 of a colleague's files scrambled in its queue. Her account is suspended at the provider and
-activated again, as after a password reset. She runs `vouch login`, as docs/signin.md says. No administrator does anything.
+activated again, as after a password reset. She runs `vouch login`, as docs/access.md says. No administrator does anything.
 CONTROL=1: she runs `vouch login` without the suspension.
 """
 import time

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""docs/signin.md: a login is refused "if the name is now another machine's".
+"""docs/access.md: a login is refused "if the name is now another machine's".
 
 Ana's old laptop, still on the sixth release ($VOUCH_V6), was revoked, and its replacement has its name. She is disabled and enabled, as after a password reset,
 and runs `vouch login` on both, the old one first. The replacement must get back in.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""docs/signin.md: when the provider "Activates them again", Vouch "Enables them", and that holds after a restore.
+"""docs/access.md: when the provider "Activates them again", Vouch "Enables them", and that holds after a restore.
 
 Ana is on leave, deactivated at the provider, at the night's backup. The provider activates her. The restore forgets that, as it does all that gives access,
 and the provider activates her again. No administrator has ever disabled her. CONTROL=1: the provider does not activate her before the restore.

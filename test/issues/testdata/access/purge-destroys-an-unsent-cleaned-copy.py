@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""docs/secrets.md: a purge takes "An unsent backup or hard link", "and any other unsent copy in that folder goes to quarantine". It also says "copy it out first".
+"""docs/using.md: a purge takes "An unsent backup or hard link", "and any other unsent copy in that folder goes to quarantine". It also says "copy it out first".
 
 Offline, Ben takes the secret out of a leaked file, adds an afternoon's work, and copies the result to new files, with fsync. None has ever had the secret
 or any byte that the servers had. The leaked file is purged, and Ben connects. CONTROL=1: he writes the copies without editing the leaked file.

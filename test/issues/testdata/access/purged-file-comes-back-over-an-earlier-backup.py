@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""docs/secrets.md: "An unsent backup or hard link of it goes too, and any other unsent copy in that folder goes to quarantine."
+"""docs/using.md: "An unsent backup or hard link of it goes too, and any other unsent copy in that folder goes to quarantine."
 
 Offline, Ben cleans a leaked file with `sed -i.bak`. It is purged and erased, and Ben connects.
 HOW=earlier (the default): payroll.csv.bak has synced before, from an earlier edit. HOW=removed: Ben deletes the backup again while offline.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""docs/people.md: `folder rename` applies "On every member too". What is set aside stays recoverable. One folder's content is not another's.
+"""docs/access.md: `folder rename` applies "On every member too". What is set aside stays recoverable. One folder's content is not another's.
 
 Ana has an item in quarantine from the private folder `deals`. That is renamed to `deals-2026`, and a new `deals` is made,
 which Ben has too. She then runs `vouch quarantine restore`. CONTROL=1: the new folder gets a new name, and none is renamed.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""docs/administrators.md: at `remove-admin`, the SCIM token that they made "ends, and the command says so".
+"""docs/access.md: at `remove-admin`, the SCIM token that they made "ends, and the command says so".
 
 The servers have gone back past a `signin set`. The first command afterwards removes Ana. It ends her token, and then hands back the
 lost settings, which have that token. CONTROL=1: the servers only restart.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-""""A removed administrator ... is refused in 1 to 2 s, for good", and docs/administrators.md: "the old directory stays refused".
+""""A removed administrator ... is refused in 1 to 2 s, for good", and docs/access.md: "the old directory stays refused".
 
 Eve, an administrator, runs one ordinary command, which copies the log of decisions to her directory. She is removed, and the
 authority is rotated and retired. That copy has the key that seals the codes of `vouch login`. A code that is sealed with it,

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A removed administrator is refused for good. docs/people.md: "Removing an administrator revokes their tokens", and
+"""A removed administrator is refused for good. docs/access.md: "Removing an administrator revokes their tokens", and
 `remove-admin` names what they added that stays.
 
 Eve made the SCIM token, and is removed as an administrator. With that token she puts her ordinary account in the console's

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""docs/signin.md: another account than the user's is "Refused"; docs/people.md: a restore repeats disablings.
+"""docs/access.md: another account than the user's is "Refused"; docs/access.md: a restore repeats disablings.
 
 After the night's backup, the user sam passes from one account at the provider to another, as the manual says: `user disable`,
 `user enable`, and the new account signs in. The former account, now called otherwise, is refused. Then the cluster is restored.

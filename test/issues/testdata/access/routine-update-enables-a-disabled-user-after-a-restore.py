@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""docs/signin.md: "Any other update leaves an administrator's `user disable` standing. Both hold after a restore".
+"""docs/access.md: "Any other update leaves an administrator's `user disable` standing. Both hold after a restore".
 
 Ana is on leave, deactivated at the provider, at the night's backup. The provider activates her. An administrator then disables her. The cluster is restored,
 and the provider sends a routine update, which says `active: true` as it always does. CONTROL=1: the backup is taken after the disabling.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-""""A save is marked if its program fails within a minute after it has left" (docs/programs.md).
+""""A save is marked if its program fails within a minute after it has left" (internal/device/programs/README.md).
 
 A program replaces a file with the first half of a new one, and closes it. Another job saves 300 files of its own.
 Then the first program is killed. Its half must be marked. CONTROL=1: the other job saves 100 files.

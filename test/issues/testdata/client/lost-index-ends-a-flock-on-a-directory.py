@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-""""Locks on whole files and directories hold in every case, until their holders let go" (docs/farms.md).
+""""Locks on whole files and directories hold in every case, until their holders let go" (docs/farm.md).
 
 A job holds flocks on a directory and on an ignored file when the client is killed and comes back without its index.
 A second job must still be kept out. CONTROL=1: the index is left alone.

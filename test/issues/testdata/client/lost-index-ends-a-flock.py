@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Locks on whole files "hold in every case, until their holders let go" (docs/farms.md).
+"""Locks on whole files "hold in every case, until their holders let go" (docs/farm.md).
 
 `flock job.lock COMMAND` is running when the client is killed and comes back without its index. A second job must
 still be kept out. CONTROL=1: the index is left alone.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""If, during a move between folders, a colleague "adds to its directory", "that stays" (docs/syncing.md).
+"""If, during a move between folders, a colleague "adds to its directory", "that stays" (internal/device/sync/README.md).
 
 A user moves a directory to another folder with mv. While mv is copying, a colleague saves a new file in it, and
 `vouch wait` confirms the save. No fault. Afterwards the file must be in one folder or the other.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-""""A mark survives moves" (docs/doubt.md).
+""""A mark survives moves" (docs/attention.md).
 
 A failed program leaves half a file, which is marked. Its directory is then moved to another folder with mv. The half
 file must still be marked. CONTROL=1: it is moved within its folder.

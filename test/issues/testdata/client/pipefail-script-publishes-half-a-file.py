@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-""""To be sure of a save ... in a script, use set -eo pipefail" (docs/programs.md).
+""""To be sure of a save ... in a script, use set -eo pipefail" (internal/device/programs/README.md).
 
 Each script has that line, fails in the middle of its only output, and exits non-zero at once. No colleague may get
 the half file without a mark. CONTROL=1: the failing step is a plain command, which Vouch does hold.

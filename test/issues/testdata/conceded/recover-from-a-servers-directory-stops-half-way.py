@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""docs/administrators.md says that `cluster recover` works from a metadata server's directory. It restarts the control group, is refused
+"""docs/access.md says that `cluster recover` works from a metadata server's directory. It restarts the control group, is refused
 its next call, and leaves every shard stopped, each time it is run. CONTROL=1: from an administrator's directory."""
 import time
 

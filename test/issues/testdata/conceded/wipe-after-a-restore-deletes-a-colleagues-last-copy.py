@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 """Ben saves after the backup, and his machine is lost with the servers. Only Ana's laptop has that save, and it is wiped.
-docs/audits.md: a wipe "keeps whatever may be nowhere else". CONTROL=1: she connects with no wipe, and quarantines it."""
+docs/access.md: a wipe "keeps whatever may be nowhere else". CONTROL=1: she connects with no wipe, and quarantines it."""
 from harness import CONTROL, given, holding, play, put, say, settle, small, wipe
 
 

@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 """Ana's save is acknowledged, and her laptop goes missing. Every server is rolled back, and the laptop is ordered wiped.
-docs/audits.md: a wipe "keeps whatever may be nowhere else". CONTROL=1: a restore from a backup takes the rollback's place."""
+docs/access.md: a wipe "keeps whatever may be nowhere else". CONTROL=1: a restore from a backup takes the rollback's place."""
 from harness import CONTROL, holding, play, put, say, settle, small, wipe
 
 

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """A container has one file of the folder as a volume. A colleague renames the file. Then the client is killed, and started again.
 
-docs/farms.md: volumes go on. CONTROL=1: the colleague does nothing.
+docs/farm.md: volumes go on. CONTROL=1: the colleague does nothing.
 """
 import signal
 

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """A container has one file of the folder as a volume, and appends to it. That save syncs. Then the client is restarted by SIGHUP.
 
-docs/farms.md: volumes go on. CONTROL=1 leaves the restart out.
+docs/farm.md: volumes go on. CONTROL=1 leaves the restart out.
 """
 import time
 

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """A container has one file of the folder as a volume. The file gets a second name, which a colleague deletes. Then the client is restarted by SIGHUP.
 
-docs/farms.md: volumes go on. CONTROL=1: the second name is a copy.
+docs/farm.md: volumes go on. CONTROL=1: the second name is a copy.
 """
 from boxes import Box, hand_over
 from harness import CONTROL, expect, given, play_on_demo, until

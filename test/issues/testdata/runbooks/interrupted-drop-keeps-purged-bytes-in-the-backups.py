@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""docs/secrets.md: earlier backups keep a purged file "until `backups drop` removes them".
+"""docs/using.md: earlier backups keep a purged file "until `backups drop` removes them".
 
 An interrupted drop has removed the old backup's manifest and nothing else, and is run again. CONTROL=1: there was none.
 """

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""docs/secrets.md: earlier backups keep a purged file "until `backups drop` removes them".
+"""docs/using.md: earlier backups keep a purged file "until `backups drop` removes them".
 
 A file is purged, and a backup is taken and pruned. Every server is then rolled back, the timer takes a backup, and the purge is repeated.
 That backup is dropped too. CONTROL=1: nothing is pruned before the rollback.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""docs/audits.md: a wipe's order outlasts the name's being added again.
+"""docs/access.md: a wipe's order outlasts the name's being added again.
 
 A laptop gets a new token after the backup. The cluster is restored, the laptop is reported stolen, and the runbook
 "A lost laptop" is followed: `revoke --wipe`, and `device add` for its replacement. Then the thief connects.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""docs/guarantees.md, 6: a save that was fsynced and closed is uploaded. docs/farms.md holds only what was open during a restart.
+"""docs/guarantees.md, 6: a save that was fsynced and closed is uploaded. docs/farm.md holds only what was open during a restart.
 
 `dd conv=fsync` exits 0, and a tenth of a second later the client is restarted as systemd does it, by SIGHUP.
 CONTROL=1: it is killed instead.

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """A restore does not drop again a file that was deleted after the backup, and whose history was then dropped.
 
-That is how docs/room.md says to make room. After the restore the dropped bytes can be read and restored by any member, `decisions repeat` does
+That is how docs/operations.md says to make room. After the restore the dropped bytes can be read and restored by any member, `decisions repeat` does
 nothing, and they fill the quota, so work that was acknowledged cannot be sent again. CONTROL=1 deletes the file before the backup."""
 import os
 import subprocess

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """A farm node that was enrolled after the backup, and then revoked and wiped, has its folders again after a restore.
 
-The node runs `vouch enrol` at each start, as docs/people.md allows. Before the restore that is refused. The restore drops the
+The node runs `vouch enrol` at each start, as docs/access.md allows. Before the restore that is refused. The restore drops the
 revocation, since the backup lacks the node, and `restore open --revoked` says that it "is refused anyway".
 CONTROL=1 enrols the node before the backup."""
 import json

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""docs/people.md: retiring an authority ends the farm tokens that it signed. A restore retires it too, and `token list` calls them valid.
+"""docs/access.md: retiring an authority ends the farm tokens that it signed. A restore retires it too, and `token list` calls them valid.
 
 CONTROL=1: the authority is not rotated.
 """

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""docs/audits.md: after `device revoke --wipe`, "The device removes its synced files when it next connects".
+"""docs/access.md: after `device revoke --wipe`, "The device removes its synced files when it next connects".
 
 A laptop's token is made before the backup, and used after it. The cluster is restored, and the laptop is reported stolen.
 CONTROL=1: the backup follows the enrolment.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""docs/audits.md: an order to wipe outlasts a restore.
+"""docs/access.md: an order to wipe outlasts a restore.
 
 A laptop is enrolled anew after the backup, so the restored cluster does not know its key. It is stolen, and `revoke --wipe` is given and backed up.
 Before the thief connects, the cluster goes back once more. HOW=restore (default): from a backup that has the order. HOW=rollback: all disks.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""docs/audits.md: `device wipes` says whether the stolen laptop has been wiped, and "others lose nothing".
+"""docs/access.md: `device wipes` says whether the stolen laptop has been wiped, and "others lose nothing".
 
 A laptop is retired with a plain `revoke`, so that it keeps its files, and is left running. Much later the cluster is restored. Later still a new laptop
 takes the name, is stolen, and is ordered wiped. The cluster knows both keys. CONTROL=1: there is no restore.

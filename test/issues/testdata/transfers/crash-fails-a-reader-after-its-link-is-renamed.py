@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A program reads a file. A snapshot tool links that (cp -al) and renames the link. After a crash of the client the reader must go on (docs/farms.md).
+"""A program reads a file. A snapshot tool links that (cp -al) and renames the link. After a crash of the client the reader must go on (docs/farm.md).
 
 HOW=xattr sets an attribute on the file instead, as a download manager or a tagger does. CONTROL=1 does neither.
 """

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Offline, a program that fills in an archive piece by piece is run over last week's, which is on demand. It reserves the room, writes the first piece, and gets no further.
 
-docs/formats.md: offline a cut is only pending, and is held once the device connects. CONTROL=1: the old archive is not evicted.
+internal/device/rules/format/README.md: offline a cut is only pending, and is held once the device connects. CONTROL=1: the old archive is not evicted.
 """
 import os
 import time

@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 """A laptop's disk is full of a colleague's unopened files. While two block servers are down, a build writes to an ignored cache.
-The servers return, and all is green. The build's next file must fit, since the colleague's files can make way (docs/room.md).
+The servers return, and all is green. The build's next file must fit, since the colleague's files can make way (docs/operations.md).
 
 CONTROL=1: the block servers stay up.
 """
