@@ -18,6 +18,7 @@
 #define ORDER_LOCK 0x7602
 #define ASK_LOCKED "vouch.locked"
 #define ASK_NAME "vouch.name/"
+#define ASK_TARGET "vouch.target/"
 
 #define MAX_TRIES 10
 
@@ -27,7 +28,7 @@ const char vouch_built_for[] = "\nBuilt for Samba " SAMBA_VERSION_STRING " of pa
 /* These describe the client's latest open or close, which Samba may follow with some of its own. */
 static bool denies_writers, met_lock, goes_again, is_abandoned;
 
-static ssize_t ask(files_struct *fsp, const char *question, char *answer, size_t size)
+static ssize_t ask(const files_struct *fsp, const char *question, char *answer, size_t size)
 {
 	char path[PATH_MAX];
 	int fd = fsp_get_pathref_fd(fsp);
@@ -128,6 +129,20 @@ static NTSTATUS vouch_get_real_filename_at(vfs_handle_struct *handle, files_stru
 	return *found != NULL ? NT_STATUS_OK : NT_STATUS_NO_MEMORY;
 }
 
+/* Most links are shown as files. Samba asks this of a file that it meets in the middle of a path. */
+static int vouch_readlinkat(vfs_handle_struct *handle, const files_struct *dirfsp, const struct smb_filename *name,
+                            char *target, size_t size)
+{
+	char question[XATTR_NAME_MAX + 1];
+	int length = SMB_VFS_NEXT_READLINKAT(handle, dirfsp, name, target, size);
+
+	if (length == -1 &&
+	    snprintf(question, sizeof(question), ASK_TARGET "%s", name->base_name) < (int)sizeof(question)) {
+		length = (int)ask(dirfsp, question, target, size);
+	}
+	return length;
+}
+
 struct notice {
 	uint32_t action, filter;
 	char path[PATH_MAX];
@@ -173,6 +188,7 @@ static struct vfs_fn_pointers calls = {
     .create_file_fn = vouch_create_file,
     .openat_fn = vouch_openat,
     .close_fn = vouch_close,
+    .readlinkat_fn = vouch_readlinkat,
     .get_real_filename_at_fn = vouch_get_real_filename_at,
 };
 

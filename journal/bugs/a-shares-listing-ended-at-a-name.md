@@ -24,6 +24,5 @@ The spelling wraps the core and its notices to the kernel, so nothing above has 
 
 ## Left
 
-- Samba omits a symbolic link that dangles, loops or leads outside the share, as one does that names a colleague's mount. It has no bytes to give. Macs keep links on a share as files that begin `XSym`, which a device could imitate, but no Mac is here to try.
 - A `._NAME` that is no resource fork is taken for one beside `NAME`. It opens by name, but a copy of the directory lacks it.
 - By Samba's source, the access that a client is told it could have still goes by the mode. A reader's write is refused when it is tried.

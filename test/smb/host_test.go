@@ -33,12 +33,14 @@ func TestALoginReachesOnlyItsOwnFoldersAndOnlyEncrypted(t *testing.T) {
 	h.do("ben", "put "+h.file("secret")+` private\plan`)
 	secret := filepath.Join(h.path("ben", ""), "../private/plan")
 	require.NoError(t, os.Symlink(secret, h.colleague.Path("link")))
+	require.NoError(t, os.Symlink(filepath.Dir(secret), h.colleague.Path("through")))
 	h.sync("ana", "ben")
 
 	require.NotContains(t, h.do("ana", "ls"), "private")
-	for _, path := range []string{`private\plan`, `shared\link`, `..\..\ben\vouch\private\plan`} {
+	for _, path := range []string{`private\plan`, `shared\through\plan`, `..\..\ben\vouch\private\plan`} {
 		refused(t, h.smbclient("ana", password, "get "+path+" -"), "NOT_FOUND|ACCESS_DENIED")
 	}
+	require.Regexp(t, "^XSym\n.*\n.*\n"+regexp.QuoteMeta(secret)+"\n *$", h.connect("ana").do("load", "link"))
 	settings, err := sharehost.Load(h.dir)
 	require.NoError(t, err)
 	asLogin := func(login string) *exec.Cmd {

@@ -11,8 +11,6 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
-
-	"vouch/internal/testbed/known"
 )
 
 // copyOut has a login copy a directory to its own disk, and returns the copies' paths by their contents.
@@ -133,9 +131,5 @@ func TestALinkThatLeadsOutOfAShareIsListed(t *testing.T) {
 	require.NoError(t, os.Symlink(h.colleague.Path("file"), h.colleague.Path("outside")))
 	require.NoError(t, os.Symlink("nowhere", h.colleague.Path("dangling")))
 	h.sync("ana")
-	var fault error
-	if listed := h.connect("ana").do("list", ""); listed != "dangling file outside" {
-		fault = fmt.Errorf("it lists only %q", listed)
-	}
-	known.Fails(t, `only "file"`, fault)
+	require.Equal(t, "dangling file outside", h.connect("ana").do("list", ""))
 }

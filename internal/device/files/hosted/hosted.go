@@ -26,6 +26,7 @@ const (
 	OrderLock  = 0x7602 // It has opened the file for writing, and denies that to others.
 	askLocked  = "vouch.locked"
 	askName    = "vouch.name/"
+	askTarget  = "vouch.target/"
 )
 
 // machine is the one program that stands for all those of the Mac or PC.
@@ -70,7 +71,7 @@ var _ vfs.Hosting = (*FileSystem)(nil)
 
 // New returns a file system to which no Samba has connected.
 func New(cfg Config) *FileSystem {
-	return &FileSystem{Core: respelled{cfg.Core}, cfg: cfg, servers: map[vfs.Process]int{}, files: map[vfs.Handle]*file{}, renames: newRenames()}
+	return &FileSystem{Core: standingIn{respelled{cfg.Core}}, cfg: cfg, servers: map[vfs.Process]int{}, files: map[vfs.Handle]*file{}, renames: newRenames()}
 }
 
 // Connect has a process act for the machine, until disconnect.
@@ -109,6 +110,9 @@ func (f *FileSystem) GetXattr(node vfs.Node, name string) ([]byte, error) {
 			return []byte(spelling.ToWire(found)), nil
 		}
 		return nil, syscall.ENOENT
+	} else if link, isAsked := strings.CutPrefix(name, askTarget); isAsked {
+		target, err := f.targetAt(place{node, spelling.FromWire(link)})
+		return []byte(spelling.ToWire(target)), err
 	} else if name != askLocked {
 		return f.Core.GetXattr(node, name)
 	}
@@ -122,7 +126,9 @@ func (f *FileSystem) GetXattr(node vfs.Node, name string) ([]byte, error) {
 
 func (f *FileSystem) nameLike(directory vfs.Node, name string) (found string) {
 	if directory != vfs.Root {
-		if found = f.neighbour(directory, name); f.shown(place{directory, found}) != found {
+		if found = f.neighbour(directory, name); found == "" {
+			return f.lockedLike(directory, name)
+		} else if f.shown(place{directory, found}) != found {
 			return ""
 		}
 		return found
@@ -130,6 +136,18 @@ func (f *FileSystem) nameLike(directory vfs.Node, name string) (found string) {
 	folders, _ := f.reviewAccess()
 	if i := slices.IndexFunc(folders, func(folder string) bool { return plan.Alike(folder, name) }); i >= 0 {
 		return folders[i]
+	}
+	return ""
+}
+
+// lockedLike returns a name that another device has locked, and that a share takes for this one.
+func (f *FileSystem) lockedLike(directory vfs.Node, name string) string {
+	if way, _ := f.WayTo(directory); way != nil {
+		if subject, err := f.LockSubject(strings.Join(append(way, name), "/")); err == nil {
+			if lock := f.Standing(subject).Alike; lock != nil {
+				return spelling.Shown(string(lock.Place.Name))
+			}
+		}
 	}
 	return ""
 }

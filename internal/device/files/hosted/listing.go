@@ -11,11 +11,20 @@ const forkPrefix = "._"
 
 // ReadDir leaves out resource forks. Each goes with its file, so a client that deletes or moves all that it has listed would miss them.
 func (f *FileSystem) ReadDir(directory vfs.Node, after uint64, lookup bool, add func(vfs.DirEntry) bool) error {
-	// The core is locked while it lists, so the listing pauses at each name that may be a fork's.
+	return readPausing(f.readShown, directory, after, lookup, add,
+		func(e vfs.DirEntry) bool { return strings.HasPrefix(e.Name, forkPrefix) },
+		func(name string) bool { return !f.mayHaveFork(place{directory, name[len(forkPrefix):]}) })
+}
+
+// readPausing has judge look at the entries that need it, just before they are added. The core is locked while it lists, so the listing pauses for each.
+func readPausing(
+	read func(vfs.Node, uint64, bool, func(vfs.DirEntry) bool) error, directory vfs.Node, after uint64, lookup bool, add func(vfs.DirEntry) bool,
+	needs func(vfs.DirEntry) bool, judge func(name string) (isListed bool),
+) error {
 	for judged := ""; ; {
 		var paused *vfs.DirEntry
-		err := f.readShown(directory, after, lookup, func(e vfs.DirEntry) bool {
-			if strings.HasPrefix(e.Name, forkPrefix) && e.Name != judged {
+		err := read(directory, after, lookup, func(e vfs.DirEntry) bool {
+			if needs(e) && e.Name != judged {
 				paused = new(e)
 				return false
 			}
@@ -25,7 +34,7 @@ func (f *FileSystem) ReadDir(directory vfs.Node, after uint64, lookup bool, add 
 		if err != nil || paused == nil {
 			return err
 		}
-		if judged = paused.Name; f.mayHaveFork(place{directory, judged[len(forkPrefix):]}) {
+		if judged = paused.Name; !judge(judged) {
 			after = paused.Cookie
 		}
 	}

@@ -48,6 +48,7 @@ type File struct {
 type Standing struct {
 	Path     string
 	Lock     *wire.Lock // Whoever holds it.
+	Alike    *wire.Lock // For an absent name: another device's on one that a share takes for it.
 	Exists   bool
 	Known    bool   // The servers have it.
 	Moving   bool   // They have it under another path, until a move that was made here is acknowledged.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 
 	"vouch/internal/device/rules/entry"
+	"vouch/internal/device/rules/plan"
 	"vouch/internal/device/tree"
 	"vouch/internal/wire"
 )
@@ -12,7 +13,13 @@ import (
 func (g *Guard) Standing(subject File) (s Standing) {
 	f := tree.FolderWithID(g.core, subject.Folder)
 	s.Path, s.Lock, s.Deferred = tree.PathAt(g.core, f, subject.Place), g.Table(f).Of(subject.ID, subject.Place), g.core.Deferral(f).Last().GetMessage()
-	s.ReadOnly = !f.Writer
+	if s.ReadOnly = !f.Writer; subject.ID == 0 {
+		for name, lock := range g.Table(f).byPlace[subject.Place.GetDirectory()] {
+			if g.isForeign(lock) && name != string(subject.Place.Name) && plan.Alike(name, string(subject.Place.Name)) {
+				s.Alike = lock
+			}
+		}
+	}
 	s.Unsent = g.core.IsQueued(f.Key(subject.ID)) || g.core.IsQueued(f.Key(s.Lock.GetFile())) // A deletion outlives its entry.
 	for _, found := range g.FilesOf(f, subject.ID, subject.Place) {
 		e := g.core.Get(f.Key(found.ID))
