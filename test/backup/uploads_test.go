@@ -5,7 +5,6 @@ import (
 	"net/http"
 	"net/http/cookiejar"
 	"net/http/httptest"
-	"os"
 	"strings"
 	"testing"
 
@@ -13,7 +12,6 @@ import (
 
 	"vouch/internal/cluster"
 	"vouch/internal/testbed"
-	"vouch/internal/testbed/known"
 	"vouch/internal/web"
 	"vouch/internal/wire"
 )
@@ -62,14 +60,10 @@ func TestAnUploadAfterABackupOutlastsItsRestore(t *testing.T) {
 	bed.Restart("gateway1")
 	comeBack(t, bed, member)
 	member.Wait()
-	_, absent := os.Stat(member.Path("late"))
-	known.Fails(t, "no such file", absent)
 
 	var kept []struct{ ID string }
 	member.Run("quarantine", "list", "--json").JSON(&kept)
-	require.Len(t, kept, 1)
-	member.Run("quarantine", "restore", kept[0].ID).OK()
-	member.Wait()
+	require.Empty(t, kept)
 	require.Equal(t, "uploaded", member.Read("late"))
 	require.Len(t, member.History("late"), 1)
 }

@@ -27,9 +27,9 @@ func (c *Crossing) workAgainst(revision *wire.Revision) resend.Work {
 	} else if last.GetDeleted() {
 		last = nil
 	}
-	work, taker := c.WorkOn(c.Folder.Key(revision.File)), c.core.At(c.Folder, revision.Place)
+	work, taker := c.answeredFor(c.Folder.Key(revision.File)), c.core.At(c.Folder, revision.Place)
 	if taker.Entry != nil && taker.ID != revision.File && !revision.Deleted && taker.Alive() && taker.Remote.Place.EqualVT(revision.Place) {
-		if taken := c.WorkOn(taker.Key); taken.Took(revision.Place) && (last != nil || work.Deleted || c.wasDeletedByMember(revision.File)) {
+		if taken := c.answeredFor(taker.Key); taken.Took(revision.Place) && (last != nil || work.Deleted || c.wasDeletedByMember(revision.File)) {
 			return work.Displacing(revision.File, last, taken)
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"vouch/internal/access"
 	"vouch/internal/device/rules/entry"
 	"vouch/internal/device/rules/resend"
 	"vouch/internal/device/tree"
@@ -53,6 +54,8 @@ func (k *Keeper) Learn(e tree.File, revision *wire.Revision) (step resend.Step, 
 	case k.isOwn(e, revision):
 		made := k.maker(e.Key, revision)
 		k.SetWork(e.Key, k.WorkOn(e.Key).Record(e.Remote, revision, made.GetOp(), made.SendsAgain(), HistoryOf(e.Folder)).Encode())
+	case access.IsLogin(revision.Device) && resend.IsUpload(e.Remote, revision):
+		k.cfg.Index.Put(k.uploadKey(e.Key), resend.Work{}.Record(e.Remote, revision, nil, false, HistoryOf(e.Folder)).Encode())
 	case revision.ByAdministrator():
 		k.cfg.Index.Put(k.rewoundKey(e.Key), k.rewindsOf(e.Key).Rewound(e.Remote, revision).Encode())
 	case revision.First != nil && e.Place == nil && !k.core.HasOp(e.Key, follows):
