@@ -23,15 +23,19 @@ type programs struct {
 	released     map[string]string // By commit.
 }
 
-func build(ctx context.Context, dir string) (programs, error) {
+func build(ctx context.Context, dir string, patterns []string) (programs, error) {
 	p := programs{tests: map[string]string{}, vouch: filepath.Join(dir, "vouch"), raced: filepath.Join(dir, "raced", "vouch"), released: map[string]string{}}
-	listed, err := output(exec.CommandContext(ctx, "go", "list", "-race", "-f", "{{if or .TestGoFiles .XTestGoFiles}}{{.ImportPath}}{{end}}", "./..."))
+	listed, err := output(exec.CommandContext(ctx, "go", append([]string{"list", "-race", "-f", "{{if or .TestGoFiles .XTestGoFiles}}{{.ImportPath}}{{end}}"}, patterns...)...))
 	if err != nil {
 		return p, err
 	}
+	tested := strings.Fields(listed)
 	var group errgroup.Group
 	group.Go(func() error { return demo.Build(p.vouch, false) })
 	for _, commit := range releases {
+		if !slices.Contains(tested, "vouch/test/faults") && !slices.Contains(tested, "vouch/test/issues") {
+			break
+		}
 		if exec.Command("git", "cat-file", "-e", commit).Run() != nil {
 			log.Printf("not upgrading from %s, which this checkout lacks", commit)
 			continue
@@ -44,7 +48,7 @@ func build(ctx context.Context, dir string) (programs, error) {
 		})
 	}
 	group.Go(func() error {
-		for i, packages := range withDistinctNames(strings.Fields(listed)) {
+		for i, packages := range withDistinctNames(tested) {
 			into := filepath.Join(dir, fmt.Sprint("tests", i))
 			if _, err := output(exec.CommandContext(ctx, "go", append([]string{"test", "-race", "-vet=off", "-ldflags=-w", "-c", "-o", into + "/"}, packages...)...)); err != nil {
 				return err
@@ -52,6 +56,9 @@ func build(ctx context.Context, dir string) (programs, error) {
 			for _, name := range packages {
 				p.tests[strings.TrimPrefix(name, "vouch/")] = filepath.Join(into, path.Base(name)+".test")
 			}
+		}
+		if p.tests["test/e2e"] == "" {
+			return nil
 		}
 		return demo.Build(p.raced, true)
 	})

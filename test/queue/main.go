@@ -1,4 +1,5 @@
 // Queue runs all of Vouch's tests with the race detector, each once, from the repository's root. .ci/test calls it.
+// Arguments after the flags name the only packages to build and test.
 package main
 
 import (
@@ -23,16 +24,17 @@ var (
 
 func main() {
 	log.SetFlags(0)
-	if flag.Parse(); flag.NArg() > 0 {
-		flag.Usage()
-		os.Exit(2)
+	flag.Parse()
+	packages := flag.Args()
+	if len(packages) == 0 {
+		packages = []string{"./..."}
 	}
-	if err := runAll(); err != nil {
+	if err := runAll(packages); err != nil {
 		log.Fatal(err)
 	}
 }
 
-func runAll() error {
+func runAll(packages []string) error {
 	ctx, stop := signal.NotifyContext(context.Background(), syscall.SIGINT, syscall.SIGTERM)
 	defer stop()
 	wanted, err := regexp.Compile(*only)
@@ -52,7 +54,7 @@ func runAll() error {
 		return err
 	}
 	began := time.Now()
-	built, err := build(ctx, scratch)
+	built, err := build(ctx, scratch, packages)
 	if err != nil {
 		return err
 	}
@@ -102,7 +104,7 @@ func sumUp(results []result) error {
 	}
 	fmt.Printf("%d passed, %d failed, %d skipped\n", counts[passed], counts[failed], counts[skipped])
 	if counts[failed] > 0 || counts[passed] == 0 {
-		return fmt.Errorf("the tests did not pass. To run some again: .ci/test -only REGEXP")
+		return fmt.Errorf("the tests did not pass. To run some again: .ci/test -only REGEXP PACKAGE")
 	}
 	return nil
 }
