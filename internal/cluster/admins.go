@@ -69,11 +69,6 @@ func (a *Admin) repeatRemovals(ctx context.Context, all []*wire.Decision, tell f
 }
 
 func (a *Admin) changeTrust(ctx context.Context, change *wire.TrustChange) error {
-	if a.Meta.Map().GetTrust() == nil {
-		if err := a.needsUpgrade(ctx, "administrators and the authority cannot be changed"); err != nil {
-			return err
-		}
-	}
 	err := a.Meta.ChangeTrust(ctx, change)
 	if err == nil && (change.RemoveAdmins != nil || change.Rotate != nil || change.Retire != 0) { // Those end tokens.
 		a.keepDecisions(ctx)

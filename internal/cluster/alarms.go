@@ -28,8 +28,6 @@ func (a *Admin) GiveUpHeld(ctx context.Context, devices []string) (left error) {
 	for _, device := range devices {
 		list, err := a.Meta.Held(ctx, device)
 		switch {
-		case rpc.IsNotServed(err):
-			return nil
 		case rpc.CodeOf(err) == rpc.NotFound: // A server's name may stand in an alarm too.
 			continue
 		case list.GetCount() == 0:
@@ -47,9 +45,6 @@ func (a *Admin) GiveUpHeld(ctx context.Context, devices []string) (left error) {
 // so it fails for one that is connected, once the other alarms have ended.
 // A change with the same id, unless that is empty, is made only once.
 func (a *Admin) ClearShown(ctx context.Context, id []byte, devices []string, stops []*wire.Brake) error {
-	if err := a.needsUpgrade(ctx, "alarms cannot be cleared"); err != nil {
-		return err
-	}
 	if err := a.Change(ctx, &wire.Change{Id: id, ClearDevices: devices}); err != nil {
 		return err
 	}
@@ -63,13 +58,4 @@ func (a *Admin) ClearShown(ctx context.Context, id []byte, devices []string, sto
 		}
 	}
 	return left
-}
-
-// needsUpgrade refuses a change that an older leader would accept, and do nothing about.
-func (a *Admin) needsUpgrade(ctx context.Context, refusal string) error {
-	fleet, err := a.Meta.Overview(ctx)
-	if err == nil && !fleet.Alarms.GetStored() {
-		return rpc.Errorf(rpc.Invalid, "%s until every metadata server is upgraded and running", refusal)
-	}
-	return err
 }

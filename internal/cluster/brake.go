@@ -125,10 +125,8 @@ func (a *Admin) forgetBrakes(ctx context.Context, revoked []string) error {
 			return err
 		}
 		for _, b := range list.Stops {
-			if slices.Contains(revoked, b.Device) { // An older server lists every stop.
-				if _, err := a.Meta.Brake(ctx, &wire.BrakeRequest{Folder: b.Folder, Device: b.Device, Verb: wire.BrakeRequest_DISCARDED, Forget: true}); err != nil {
-					return err
-				}
+			if _, err := a.Meta.Brake(ctx, &wire.BrakeRequest{Folder: b.Folder, Device: b.Device, Verb: wire.BrakeRequest_DISCARDED, Forget: true}); err != nil {
+				return err
 			}
 		}
 	}
@@ -158,9 +156,6 @@ func (a *Admin) revokedAmong(ctx context.Context, names []string) (revoked []str
 
 // Freeze stops devices' commits in every folder, or lets them go on.
 func (a *Admin) Freeze(ctx context.Context, devices []string, frozen bool) error {
-	if err := a.needsUpgrade(ctx, "devices cannot be frozen or thawed"); err != nil {
-		return err
-	}
 	if frozen {
 		return a.Change(ctx, &wire.Change{FreezeDevices: devices})
 	}

@@ -102,13 +102,11 @@ func (c *console) device(ctx context.Context, r *http.Request) (any, error) {
 		return nil, err
 	}
 	held, err := c.admin.Meta.Held(ctx, request.Device)
-	if rpc.IsNotServed(err) {
-		held = &wire.HeldFiles{}
-	} else if err != nil {
+	if err != nil {
 		return nil, err
 	}
 	wipes, err := c.admin.Meta.Wipes(ctx, request.Device)
-	if err != nil && !rpc.IsNotServed(err) {
+	if err != nil {
 		return nil, err
 	}
 	device := reader.Judge(ctx, list)[0]

@@ -139,7 +139,7 @@ func TestADeviceThatIsBehindInManyFoldersKeepsItsConnection(t *testing.T) {
 		require.NoError(t, err)
 		defer conn.Close()
 		c.eventually(func() bool {
-			_, err := wire.GatewayHello.Do(c.ctx, conn, &wire.HelloRequest{})
+			_, err := wire.GatewayHello.Do(c.ctx, conn, &wire.HelloRequest{TellsHeld: true})
 			return err == nil && granted.Load() == folders
 		})
 		require.NoError(t, wire.GatewaySubscribe.Send(conn, subscribe))

@@ -32,7 +32,7 @@ func (c *session) takeBackRestrictions(ctx context.Context, of *uint64, signatur
 		if err == nil {
 			err = c.reimpose(ctx, kept, *of != restored)
 		}
-		if err != nil && rpc.CodeOf(err) != rpc.Invalid { // An older device has none.
+		if err != nil {
 			return err
 		}
 	}

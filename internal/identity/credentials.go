@@ -9,7 +9,6 @@ import (
 	"errors"
 	"fmt"
 	"path/filepath"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -38,19 +37,14 @@ type held struct {
 	authorities chain
 	current     *tls.Certificate
 	signer      int              // The number of current's authority.
-	previous    *tls.Certificate // From an earlier authority, if the holder has moved.
 }
 
-// newCredentials takes the holder's certificate, and perhaps its previous one.
-func newCredentials(authorities chain, key ed25519.PrivateKey, certs ...*x509.Certificate) (*Credentials, error) {
+func newCredentials(authorities chain, key ed25519.PrivateKey, cert *x509.Certificate) (*Credentials, error) {
 	c := &Credentials{due: make(chan struct{}, 1)}
 	c.servers.unsaved, c.servers.watches = make(chan struct{}, 1), map[*func()]Peer{}
-	h := &held{authorities: authorities, key: key}
-	var err error
-	for _, cert := range slices.Backward(certs) {
-		if h, err = h.with(cert); err != nil {
-			return nil, err
-		}
+	h, err := held{authorities: authorities, key: key}.with(cert)
+	if err != nil {
+		return nil, err
 	}
 	c.held.Store(h)
 	c.saved = h
@@ -68,9 +62,6 @@ func (h held) with(cert *x509.Certificate) (*held, error) {
 	}
 	if !h.peer.Key.Equal(h.key.Public()) {
 		return nil, errors.New("the certificate is for another key")
-	}
-	if signer > h.signer {
-		h.previous = h.current
 	}
 	h.signer, h.current = signer, &tls.Certificate{Certificate: append([][]byte{cert.Raw}, h.authorities[1:signer].raw()...), PrivateKey: h.key, Leaf: cert}
 	return &h, nil
@@ -104,7 +95,7 @@ func LoadCredentials(dir string) (*Credentials, error) {
 	} else if len(file.own) == 0 {
 		return nil, fmt.Errorf("%s is damaged: it lacks its holder's certificate", path)
 	}
-	c, err := newCredentials(file.authorities, file.key, file.own...)
+	c, err := newCredentials(file.authorities, file.key, file.own[0]) // Earlier releases kept the previous one behind it.
 	if err == nil {
 		c.loadServers(dir)
 	}
@@ -115,11 +106,7 @@ func LoadCredentials(dir string) (*Credentials, error) {
 func (c *Credentials) Save(dir string) error { return c.held.Load().write(dir) }
 
 func (h held) write(dir string) error {
-	certs := append([]*x509.Certificate{h.current.Leaf}, h.authorities...)
-	if h.previous != nil {
-		certs = append(certs, h.previous.Leaf)
-	}
-	return writePEM(filepath.Join(dir, CredentialsFile), h.key, certs...)
+	return writePEM(filepath.Join(dir, CredentialsFile), h.key, append([]*x509.Certificate{h.current.Leaf}, h.authorities...)...)
 }
 
 // Peer returns who these credentials say their holder is.

@@ -4,11 +4,10 @@ import (
 	"crypto/tls"
 	"crypto/x509"
 	"fmt"
-	"slices"
 	"time"
 )
 
-// followsRotation is offered beside the protocol by a client that can check a later authority's certificates.
+// followsRotation is offered beside the protocol. Without it, a server of the seventh release shows its previous authority's certificate.
 const followsRotation = "vouch-rotation"
 
 // ServerTLS accepts only holders of certificates from this cluster's authorities, past
@@ -18,21 +17,12 @@ func (c *Credentials) ServerTLS() *tls.Config {
 		MinVersion:             tls.VersionTLS13,
 		ClientAuth:             tls.RequireAnyClientCert,
 		SessionTicketsDisabled: true,
-		GetCertificate:         c.certificateFor,
+		GetCertificate:         func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return c.held.Load().current, nil },
 		VerifyConnection: func(state tls.ConnectionState) error {
 			_, err := c.verify(state.PeerCertificates)
 			return err
 		},
 	}
-}
-
-// certificateFor keeps a client that cannot follow a rotation working, until the old authority is retired.
-func (c *Credentials) certificateFor(hello *tls.ClientHelloInfo) (*tls.Certificate, error) {
-	h := c.held.Load()
-	if h.previous != nil && !slices.Contains(hello.SupportedProtos, followsRotation) && c.Known().Overlap {
-		return h.previous, nil
-	}
-	return h.current, nil
 }
 
 // ClientTLS accepts only a server of this cluster that has the given role, and is admitted.

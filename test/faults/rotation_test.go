@@ -79,7 +79,7 @@ func obtains(ctx context.Context, holder *identity.Credentials, address string, 
 		"progress":       failure(wire.ServerProgress.Do(ctx, server, &wire.Empty{})),
 		"blocks":         failure(wire.ProbeBlocks.Do(ctx, server, &wire.ProbeRequest{})),
 		"standing":       failure(wire.GatewayStanding.Do(ctx, server, &wire.Empty{})),
-		"welcome":        failure(wire.GatewayHello.Do(ctx, server, &wire.HelloRequest{})),
+		"welcome":        failure(wire.GatewayHello.Do(ctx, server, &wire.HelloRequest{TellsHeld: true})),
 	} {
 		if err == nil {
 			got = append(got, name)
@@ -218,26 +218,24 @@ func TestAClusterRestartsWithAServerThatMissedTheRotation(t *testing.T) {
 	require.Equal(t, 2, l.signingKey("meta3").Number())
 }
 
-func TestAReleasedClusterRotatesOnceItsServersAreUpgraded(t *testing.T) {
+// The release gave each administrator the signing key. It is too old to be upgraded while it runs.
+func TestAReleasedClusterRotatesOnceItIsUpgraded(t *testing.T) {
 	if *from == "" {
 		t.Skip("-from names no released program")
 	}
 	t.Parallel()
-	bed, upgrade := testbed.StartFrom(t, *from, 3)
-	l := loadOn(t, bed)
-	released, colleagues := l.Device(3), map[string]string{"ana": t.TempDir(), "ben": t.TempDir(), "cy": t.TempDir(), "di": t.TempDir()}
+	bed, upgrade := testbed.StartFrom(t, *from, 2)
+	colleagues := map[string]string{"ana": t.TempDir(), "ben": t.TempDir(), "cy": t.TempDir(), "di": t.TempDir()}
 	for name, dir := range colleagues {
-		require.NoError(t, exec.Command(*from, "admin", "add-admin", name, dir, "--admin", l.Admin).Run())
+		require.NoError(t, exec.Command(*from, "admin", "add-admin", name, dir, "--admin", bed.Admin).Run())
 	}
+	upgradeStopped(bed, upgrade)
+	for _, device := range bed.Devices {
+		bed.Shutdown(device.Name)
+		bed.Restart(device.Name)
+	}
+	l := loadOn(t, bed)
 	old := l.signingKey("meta1")
-	upgrade()
-	for _, server := range l.Servers {
-		l.RunAdmin("authority", "rotate", "--keep", "admin").Fails(1, "upgraded")
-		l.enrol(l.RunAdmin("device", "add", "passing-"+server.Name).OK()).OK()
-		l.RunAdmin("device", "revoke", "passing-"+server.Name).OK()
-		l.Shutdown(server.Name)
-		l.revive(server.Name)
-	}
 	l.survives("upgraded")
 	for _, name := range []string{"ana", "ben"} {
 		l.runAs(colleagues[name], "folder", "list").OK()
@@ -253,30 +251,10 @@ func TestAReleasedClusterRotatesOnceItsServersAreUpgraded(t *testing.T) {
 	l.runAs(colleagues["ana"], "folder", "list").OK()
 	l.runAs(colleagues["ben"], "folder", "list").Fails(1, "has been removed")
 	l.runAs(colleagues["cy"], "folder", "list").Fails(1, "has been removed")
-	l.awaitMoved(2, "dev1", "dev2", "dev3")
-	l.requireWorthless(old)
-	for _, name := range []string{"gateway1", "gateway2"} {
-		l.Kill(name)
-		l.revive(name)
-		l.survives("released devices connected again, to %s", name)
-	}
-
-	l.stop()
-	l.Sync()
-	for _, name := range []string{"dev1", "dev2"} {
-		l.Shutdown(name)
-		l.Restart(name)
-	}
-	l.awaitMoved(2, "dev3")
-	l.RunAdmin("authority", "retire", "--force").OK()
-	l.eventually("the released device is cut off", func() bool { return !released.Status().Connected })
-	released.Write("unsent", "unsent")
-	released.Run("wait", "--timeout", "3s").Fails(1, "")
-	l.Shutdown("dev3")
-	l.Restart("dev3")
 	l.awaitMoved(2)
+	l.requireWorthless(old)
+	l.RunAdmin("authority", "retire").OK()
 	l.finish()
-	require.Equal(t, "unsent", l.Device(1).Read("unsent"))
 }
 
 var rotations = flag.Int("rotations", 0, "how many times to crash a rotation or a retirement at a random moment")

@@ -4,6 +4,10 @@ import (
 	"flag"
 	"slices"
 	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
 
 	"vouch/internal/testbed"
 )
@@ -40,4 +44,40 @@ func TestARollingUpgradeFailsNoSave(t *testing.T) {
 			l.finish()
 		})
 	}
+}
+
+// upgradeStopped stops every server before it starts any, as a release from before the last one needs.
+func upgradeStopped(bed *testbed.Bed, upgrade func()) {
+	for _, server := range bed.Servers {
+		bed.Shutdown(server.Name)
+	}
+	upgrade()
+	for _, server := range bed.Servers {
+		bed.Restart(server.Name)
+	}
+	for _, server := range bed.Servers {
+		bed.AwaitReady(server.Name)
+	}
+}
+
+func TestAReleasedClientThatIsTooOldKeepsItsSavesUntilItIsUpgraded(t *testing.T) {
+	if *from == "" {
+		t.Skip("-from names no released program")
+	}
+	bed, upgrade := testbed.StartFrom(t, *from, 2)
+	old := bed.Device(1)
+	old.Write("sent", "before")
+	bed.Sync()
+	upgradeStopped(bed, upgrade)
+	old.Write("kept", "after")
+	require.EventuallyWithT(t, func(c *assert.CollectT) {
+		require.Contains(c, old.Run("status").Stdout, "too old for the cluster")
+	}, testbed.Patience, 100*time.Millisecond)
+	require.Equal(t, 1, old.Status().Pending)
+	for _, device := range bed.Devices {
+		bed.Shutdown(device.Name)
+		bed.Restart(device.Name)
+	}
+	require.Len(t, bed.RequireSame(), 2)
+	require.Equal(t, "after", bed.Device(2).Read("kept"))
 }

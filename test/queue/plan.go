@@ -62,10 +62,8 @@ func plan(p programs, cores int) ([]phase, error) {
 	again("raced", "test/e2e", racedTests, nil, "VOUCH_TEST_BUILT="+p.raced, "VOUCH_TEST_RACE=1")
 	for _, upgrade := range []struct{ from, dir, pattern string }{
 		{"290fff5c", "test/faults", "RollingUpgradeFailsNoSave"},
-		{"5bf5791d", "test/faults", "RollingUpgradeFailsNoSave"},
-		{"b510e50f", "test/faults", "RollingUpgrade"},
+		{"b510e50f", "test/faults", "ThatIsTooOld"},
 		{"aaee897", "test/faults", "AReleased"},
-		{"aaee897", "test/brake", "AReleased"},
 	} {
 		if program := p.released[upgrade.from]; program != "" {
 			again("from "+upgrade.from, upgrade.dir, upgrade.pattern, []string{"-from", program})
@@ -83,6 +81,9 @@ type planner struct {
 
 // each copies a job for every test that matches a pattern. The job's name, if it has one, says how it differs from the plain one.
 func (pl *planner) each(model job, pattern string) (jobs []job) {
+	if pl.tests[model.dir] == "" {
+		return nil
+	}
 	tests, err := pl.list(model.dir, pattern)
 	if err == nil && len(tests) == 0 && pattern != "." {
 		err = fmt.Errorf("no test of %s matches %s", model.dir, pattern)

@@ -110,9 +110,6 @@ func Changes(r kv.Reader, request *wire.WatchRequest) (_ *wire.WatchReply, err e
 			return len(changed) <= listedDevices
 		})
 		regrants := regrantsAfter(r, after)
-		if !request.Regrants {
-			changed, regrants = append(changed, asChanged(r, regrants)...), &wire.Regrants{}
-		}
 		if reply.EverythingChanged = max(len(changed), len(regrants.Devices)) > listedDevices; !reply.EverythingChanged {
 			reply.ChangedDevices, regrants.Devices = sortedSet(changed), sortedSet(regrants.Devices)
 			if regrants.SizeVT() > 0 {

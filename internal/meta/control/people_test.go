@@ -91,10 +91,6 @@ func TestAGroupsChangeWithholdsOnlyItsFolder(t *testing.T) {
 	require.Equal(t, []uint64{folder}, news.Regrants.Folders)
 	require.Len(t, news.Regrants.Circles, 1)
 	require.Contains(t, g.access("ana-laptop").Circles, news.Regrants.Circles[0])
-
-	news, err = Changes(g, &wire.WatchRequest{AfterVersion: before})
-	require.NoError(t, err)
-	require.Contains(t, news.ChangedDevices, "ben-laptop", "for a gateway of the fifth release")
 }
 
 func TestAColleagueHandsBackWhatWasDecidedAboutAPerson(t *testing.T) {

@@ -78,12 +78,3 @@ func regrantsAfter(r kv.Reader, version uint64) *wire.Regrants {
 	all.Folders, all.Circles = sortedSet(all.Folders), sortedSet(all.Circles)
 	return all
 }
-
-// asChanged returns the devices that regrants concern, for a gateway of the fifth release.
-func asChanged(r kv.Reader, all *wire.Regrants) []string {
-	names := all.Devices
-	for _, circle := range all.Circles {
-		names = append(names, namesUnder(r, membersKey(circle))...)
-	}
-	return names
-}

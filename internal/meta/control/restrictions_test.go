@@ -54,7 +54,12 @@ func TestAMemberHandsBackWhatARestoreForgot(t *testing.T) {
 	g.grant("removed", wire.Permission_NONE)
 	changes, err := Changes(g, &wire.WatchRequest{AfterVersion: before})
 	require.NoError(t, err)
-	require.Equal(t, []string{"ana", "frozen", "reader", "removed", "revoked"}, changes.ChangedDevices)
+	require.Equal(t, []string{"removed"}, changes.ChangedDevices)
+	require.Len(t, changes.Regrants.Circles, 1)
+	for _, name := range []string{"ana", "frozen", "reader", "revoked"} {
+		require.Contains(t, g.access(name).Circles, changes.Regrants.Circles[0], name)
+	}
+	require.NotContains(t, g.access("stranger").Circles, changes.Regrants.Circles[0])
 	g.grant("reader", wire.Permission_READ)
 	g.change(&wire.Change{FreezeDevices: []string{"frozen"}, RevokeDevices: []string{"revoked"}})
 	require.Empty(t, g.keptBy("stranger").All)

@@ -59,7 +59,7 @@ func (c *Client) Change(ctx context.Context, change *wire.Change) (*wire.ChangeR
 		change.Id = newID()
 	}
 	for _, trial := range change.Trials() {
-		if _, err := call(ctx, c, wire.ControlGroup, bulk, wire.MetaTryChange, trial); err != nil && !rpc.IsNotServed(err) {
+		if _, err := call(ctx, c, wire.ControlGroup, bulk, wire.MetaTryChange, trial); err != nil {
 			return nil, err
 		}
 	}

@@ -3,23 +3,22 @@ package metaclient
 import (
 	"context"
 
-	"vouch/internal/rpc"
 	"vouch/internal/wire"
 )
 
 // Decisions reads a page of the log of them.
 func (c *Client) Decisions(ctx context.Context, request *wire.DecisionsRequest) (*wire.Decisions, error) {
-	return callIfLogged(ctx, c, wire.MetaDecisions, request)
+	return call(ctx, c, wire.ControlGroup, bulk, wire.MetaDecisions, request)
 }
 
 // Keeping says how much of that log lies beside the backups, once it has recorded what it is told, if anything.
 func (c *Client) Keeping(ctx context.Context, told *wire.Keeping) (*wire.Keeping, error) {
-	return callIfLogged(ctx, c, wire.MetaKeeping, told)
+	return call(ctx, c, wire.ControlGroup, bulk, wire.MetaKeeping, told)
 }
 
 // LogOrder adds one that has been carried out.
 func (c *Client) LogOrder(ctx context.Context, order *wire.Order) error {
-	_, err := callIfLogged(ctx, c, wire.MetaOrder, order)
+	_, err := call(ctx, c, wire.ControlGroup, bulk, wire.MetaOrder, order)
 	return err
 }
 
@@ -33,13 +32,4 @@ func (c *Client) Restrict(ctx context.Context, kept []*wire.Restriction, keeper 
 func (c *Client) TellLost(ctx context.Context, decidedNs int64, keeper string) error {
 	_, err := call(ctx, c, wire.ControlGroup, bulk, wire.MetaRestrict, &wire.Restrictions{LostNs: decidedNs, Keeper: keeper})
 	return err
-}
-
-// callIfLogged gives an empty reply for a server of the last release, which keeps no log.
-func callIfLogged[Request, Reply any](ctx context.Context, c *Client, method rpc.Call[Request, Reply], request *Request) (*Reply, error) {
-	reply, err := call(ctx, c, wire.ControlGroup, bulk, method, request)
-	if rpc.IsNotServed(err) {
-		return new(Reply), nil
-	}
-	return reply, err
 }

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 
-	"vouch/internal/rpc"
 	"vouch/internal/wire"
 )
 
@@ -36,14 +35,10 @@ func (s *Syncer) AccessChanges() uint64 {
 }
 
 // KnownFolders returns a check, for later, that the device had by now heard of every folder that it has been given.
-// An older gateway cannot say, and passes.
 func (s *Syncer) KnownFolders() (check func(context.Context) error) {
 	known := s.access.Load()
 	return func(ctx context.Context) error {
 		given, err := s.link.Folders(ctx)
-		if rpc.IsNotServed(err) {
-			return nil
-		}
 		for _, folder := range given.GetFolders() {
 			if known == nil || !known.folders[folder.Id] {
 				return errNewFolder

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A purge crashes a client of the fifth release that returns with unsent work, at every start. Only the servers can mend that.
+"""A purge crashes a client of the sixth release that returns with unsent work, at every start. Only the servers can mend that.
 
 While Ana is offline, Ben edits one file and adds another, which is purged. Ana has saved something unrelated. When she connects,
 her client dies of a nil pointer, and takes the mount with it. CONTROL=1 has Ben delete the file instead."""
@@ -9,11 +9,11 @@ import time
 
 from harness import CONTROL, Cluster, brief, eventually, given, play, put, say, settle
 
-OLD = os.environ.get("VOUCH_V5")
+OLD = os.environ.get("VOUCH_V6")
 
 
 def story(w):
-    given(OLD, "set VOUCH_V5")
+    given(OLD, "set VOUCH_V6")
     c = Cluster(w, "cluster").start()
     c.must("folder", "create", "shared")
     ana, ben = c.device("ana", binary=OLD), c.device("ben")
