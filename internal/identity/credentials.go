@@ -36,7 +36,7 @@ type held struct {
 	key         ed25519.PrivateKey
 	authorities chain
 	current     *tls.Certificate
-	signer      int              // The number of current's authority.
+	signer      int // The number of current's authority.
 }
 
 func newCredentials(authorities chain, key ed25519.PrivateKey, cert *x509.Certificate) (*Credentials, error) {
