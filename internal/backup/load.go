@@ -13,10 +13,13 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"vouch/internal/blocks/blockclient"
 	"vouch/internal/meta/control"
 	"vouch/internal/meta/folder"
 	"vouch/internal/meta/kv"
+	"vouch/internal/meta/metaclient"
 	"vouch/internal/meta/pages"
 	"vouch/internal/rpc"
 	"vouch/internal/wire"
@@ -31,79 +34,79 @@ const (
 
 var errNotLoaded = errors.New("the metadata servers are running without the backup, and take none now. Begin again with 'vouch admin restore init', in new directories")
 
-// Map returns the cluster's map as a backup has it.
-func (a *Archive) Map(ctx context.Context, m *Manifest) (*wire.ClusterMap, error) {
-	clusterMap := &wire.ClusterMap{}
-	return clusterMap, a.withStore(ctx, wire.ControlGroup, func(s store) error {
-		r := &reader{store: s}
-		encoded := r.get(m.Groups[s.group], control.MapKey())
-		return cmp.Or(r.err, clusterMap.UnmarshalVT(encoded))
-	})
-}
-
-// Orders returns the ids of those that a backup's cluster had logged, as far as it can be read.
-func (a *Archive) Orders(ctx context.Context, m *Manifest) map[string]bool {
-	ids := map[string]bool{}
-	_ = a.withStore(ctx, wire.ControlGroup, func(s store) error { // Load reports a failure.
-		lower, upper := control.DecisionKeys()
-		for e := range (&reader{store: s}).scan(m.Groups[s.group], lower, upper) {
-			if d := (&wire.Decision{}); d.UnmarshalVT(e.Value) == nil && d.Order != nil {
-				ids[string(d.Order.Id)] = true
-			}
-		}
-		return nil
-	})
-	return ids
-}
-
 // NewRestore numbers a restore. The time and chance keep it apart from other restores of the same backup.
 // Time counts in microseconds, so that it soon passes the margin that an earlier restore added.
-func NewRestore(m *Manifest, lost *wire.ClusterMap, now time.Time) *wire.Restore {
+func NewRestore(m About, lost *wire.ClusterMap, now time.Time) *wire.Restore {
 	return &wire.Restore{
 		Number:     max(lost.Version+unseen, uint64(max(now.UnixMicro(), 0))),
 		Backup:     m.Hash[:],
 		BeganNs:    m.Began.UnixNano(),
 		LostKeys:   lost.KeysSoFar(),
+		FromVault:  m.FromVault,
 		Authority:  lost.Trust.Authority(),
 		FolderBase: lost.Restore.GetFolderBase() + unseen + rand.Uint32N(16*unseen),
 	}
 }
 
-// Load copies a backup into the cluster that was founded for it, and counts the blocks that the backup
-// lacks. It may be repeated. The metadata goes first, so collection takes no block for an abandoned upload.
-func (a *Archive) Load(ctx context.Context, m *Manifest, cluster Cluster, founding *wire.ClusterMap, progress *Progress) (lacking uint64, _ error) {
-	if !bytes.Equal(founding.Restore.GetBackup(), m.Hash[:]) {
-		return 0, fmt.Errorf("backup %d in %s is not the one that this cluster was set up for", m.Number, a.dir)
+// Load copies a source into the cluster that was founded for it, and counts what the source lacks.
+// It may be repeated. The metadata goes first, so collection takes no block for an abandoned upload.
+func Load(ctx context.Context, source Source, cluster Cluster, founding *wire.ClusterMap, progress *Progress) (lacking uint64, _ error) {
+	about := source.About()
+	if !bytes.Equal(founding.Restore.GetBackup(), about.Hash[:]) {
+		return 0, fmt.Errorf("%s is not the one that this cluster was set up for", about.Name)
 	}
-	if err := a.eachGroup(ctx, 0, len(m.Groups), func(ctx context.Context, s store) error {
-		for _, server := range founding.Groups[s.group].Servers {
-			if err := persist(ctx, func() error {
-				if hasLeft(cluster.Meta.Map(), founding, server) {
-					return nil
-				}
-				err := s.loadState(ctx, m.Groups[s.group], cluster, founding, server)
-				if err != nil && hasLeft(presentMap(ctx, cluster), founding, server) {
-					return nil
-				}
-				return err
-			}); err != nil {
-				return err
-			}
+	groups, loading := errgroup.WithContext(ctx)
+	groups.SetLimit(groupsAtOnce)
+	for group := uint32(0); int(group) < about.Groups && loading.Err() == nil; group++ {
+		groups.Go(func() error { return loadGroup(loading, source, group, cluster, founding, progress) })
+	}
+	if err := cmp.Or(groups.Wait(), ctx.Err()); err != nil {
+		return 0, err
+	} else if _, err := ask(ctx, cluster.Meta.FetchMap); err != nil {
+		return 0, err
+	}
+	for _, shard := range metaclient.Shards(founding) {
+		if epoch, err := ask(ctx, func(ctx context.Context) (uint64, error) { return cluster.Meta.Epoch(ctx, shard) }); err != nil {
+			return 0, err
+		} else if epoch < folder.RestoredEpoch(founding.Restore) {
+			return 0, errNotLoaded
 		}
-		return nil
-	}); err != nil {
-		return 0, err
 	}
-	if _, err := ask(ctx, cluster.Meta.FetchMap); err != nil {
-		return 0, err
+	return source.Finish(ctx, cluster, progress)
+}
+
+func loadGroup(ctx context.Context, source Source, group uint32, cluster Cluster, founding *wire.ClusterMap, progress *Progress) error {
+	for _, server := range founding.Groups[group].Servers {
+		if err := persist(ctx, func() error {
+			if hasLeft(cluster.Meta.Map(), founding, server) {
+				return nil
+			}
+			var sent error
+			err := source.Scan(ctx, group, nil, pastKeys, func(entries iter.Seq[pages.Entry], failure func() error) error {
+				sent = loadState(ctx, group, entries, failure, cluster, founding, server, progress)
+				return sent
+			})
+			if sent == nil && err != nil {
+				return permanent{err}
+			} else if err != nil && hasLeft(presentMap(ctx, cluster), founding, server) {
+				return nil
+			}
+			return err
+		}); err != nil {
+			return err
+		}
 	}
+	return nil
+}
+
+// Finish copies the blocks.
+func (a archived) Finish(ctx context.Context, cluster Cluster, progress *Progress) (uint64, error) {
+	m := a.m
 	var gaps atomic.Uint64
 	err := a.eachGroup(ctx, 1, len(m.Groups), func(ctx context.Context, s store) error {
 		epoch, err := ask(ctx, func(ctx context.Context) (uint64, error) { return cluster.Meta.Epoch(ctx, s.group) })
 		if err != nil {
 			return err
-		} else if epoch < folder.RestoredEpoch(founding.Restore) {
-			return errNotLoaded
 		}
 		r := &reader{store: s}
 		err = eachBatch(ctx, r.blocksSince(m.Groups[s.group], Group{}), func(ctx context.Context, keys []wire.BlockKey) error {
@@ -138,12 +141,12 @@ func hasLeft(present, founding *wire.ClusterMap, server string) bool {
 	return present.GetVersion() > founding.Version && !bytes.Equal(present.Server(server).GetPublicKey(), founding.Server(server).GetPublicKey())
 }
 
-func (s store) loadState(ctx context.Context, g Group, cluster Cluster, founding *wire.ClusterMap, server string) error {
-	r, restored := &reader{store: s}, folder.Restored
-	if s.group == wire.ControlGroup {
+func loadState(ctx context.Context, group uint32, entries iter.Seq[pages.Entry], unread func() error, cluster Cluster, founding *wire.ClusterMap, server string, progress *Progress) error {
+	restored := folder.Restored
+	if group == wire.ControlGroup {
 		restored = control.Restored
 	}
-	next, stop := iter.Pull(restored(r.scan(g, nil, pastKeys), founding.Restore))
+	next, stop := iter.Pull(restored(entries, founding.Restore))
 	var mu sync.Mutex
 	var mux rpc.Mux
 	var failure error
@@ -151,10 +154,11 @@ func (s store) loadState(ctx context.Context, g Group, cluster Cluster, founding
 		mu.Lock()
 		defer mu.Unlock()
 		chunk, err := nextChunk(next)
-		failure = cmp.Or(failure, err, r.err)
+		failure = cmp.Or(failure, err, unread())
+		progress.Keys.Add(uint64(len(chunk.GetKeys())))
 		return chunk, failure
 	})
-	_, err := callBack(ctx, cluster, founding, server, &mux, wire.MetaLoad, &wire.LoadRequest{Group: s.group, Backup: founding.Restore.Backup})
+	_, err := callBack(ctx, cluster, founding, server, &mux, wire.MetaLoad, &wire.LoadRequest{Group: group, Backup: founding.Restore.Backup})
 	mu.Lock()
 	defer mu.Unlock()
 	if stop(); failure != nil {

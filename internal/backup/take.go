@@ -23,7 +23,7 @@ import (
 const maxRounds = 10
 
 // Progress counts what a command has copied or checked. It may be read at any time.
-type Progress struct{ Blocks, Bytes atomic.Uint64 }
+type Progress struct{ Blocks, Bytes, Keys atomic.Uint64 }
 
 type run struct {
 	Cluster

@@ -30,12 +30,13 @@ const (
 
 // restoring is kept in the administrator's directory until the cluster is open.
 type restoring struct {
-	Format   int          `json:"format"`
-	Backup   int          `json:"backup"`
-	Began    time.Time    `json:"began"`    // The backup's.
-	Founding []byte       `json:"founding"` // A wire.ClusterMap.
-	Gateways []ServerPlan `json:"gateways"`
-	Loaded   bool         `json:"loaded"`
+	Format   int             `json:"format"`
+	Backup   int             `json:"backup"`
+	Began    time.Time       `json:"began"`    // The backup's.
+	Founding []byte          `json:"founding"` // A wire.ClusterMap.
+	Gateways []ServerPlan    `json:"gateways"`
+	Loaded   bool            `json:"loaded"`
+	Point    *restoringPoint `json:"point,omitempty"` // In place of Backup.
 }
 
 func (r restoring) save(dir string) error {
@@ -59,21 +60,27 @@ func (a *Admin) restoring() (r restoring, _ error) {
 
 // InitRestore is Create for a cluster that is to begin from a backup. With takeDisks, its block servers may take over those of the lost one.
 func InitRestore(ctx context.Context, dir string, plan Plan, archive *backup.Archive, m *backup.Manifest, authority *identity.Authority, takeDisks bool) error {
-	lost, err := archive.Map(ctx, m)
+	return restoring{Backup: m.Number}.init(ctx, dir, plan, archive.Source(m), authority, takeDisks, 0, func() error { return nil })
+}
+
+// init numbers the restore above an earlier one, and calls add once the directories are there.
+func (r restoring) init(ctx context.Context, dir string, plan Plan, source backup.Source, authority *identity.Authority, takeDisks bool, above uint64, add func() error) error {
+	m := source.About()
+	lost, err := backup.Map(ctx, source)
 	if err != nil {
 		return err
 	}
-	if shards := len(m.Groups) - 1; plan.Shards != 0 && plan.Shards != shards {
+	if shards := m.Groups - 1; plan.Shards != 0 && plan.Shards != shards {
 		return fmt.Errorf("the plan has %d shards and the backup has %d: leave shards out", plan.Shards, shards)
 	}
 	if err := checkAuthority(m, lost, authority); err != nil {
 		return err
 	}
-	r := restoring{Format: restoreFormat, Backup: m.Number, Began: m.Began}
+	r.Format, r.Began = restoreFormat, m.Began
 	if _, err := plan.founding(dir); err != nil {
 		return err
 	}
-	plan.Shards, plan.Servers = len(m.Groups)-1, slices.DeleteFunc(slices.Clone(plan.Servers), func(s ServerPlan) bool {
+	plan.Shards, plan.Servers = m.Groups-1, slices.DeleteFunc(slices.Clone(plan.Servers), func(s ServerPlan) bool {
 		if s.Role == identity.Gateway {
 			r.Gateways = append(r.Gateways, s)
 		}
@@ -86,9 +93,12 @@ func InitRestore(ctx context.Context, dir string, plan Plan, archive *backup.Arc
 	if err != nil {
 		return err
 	}
+	lost.Version = max(lost.Version, above)
 	founding.Restore = backup.NewRestore(m, lost, time.Now())
 	founding.Version, founding.Restore.EmptyDisks = founding.Restore.Number, !takeDisks
 	if err := plan.write(dir, founding, authority); err != nil {
+		return err
+	} else if err := add(); err != nil {
 		return err
 	}
 	r.Founding, _ = founding.MarshalVT() // It cannot fail.
@@ -96,7 +106,7 @@ func InitRestore(ctx context.Context, dir string, plan Plan, archive *backup.Arc
 }
 
 // checkAuthority takes the key that signed at the time of the backup, or a later one.
-func checkAuthority(m *backup.Manifest, lost *wire.ClusterMap, authority *identity.Authority) error {
+func checkAuthority(m backup.About, lost *wire.ClusterMap, authority *identity.Authority) error {
 	probe, err := authority.Issue(identity.Admin, AdminName, time.Now())
 	if err != nil {
 		return err
@@ -108,19 +118,28 @@ func checkAuthority(m *backup.Manifest, lost *wire.ClusterMap, authority *identi
 	return nil
 }
 
+// RestoredBackup returns the one that this cluster was set up for.
+func (a *Admin) RestoredBackup(archive *backup.Archive) (backup.Source, error) {
+	r, err := a.restoring()
+	if err != nil {
+		return nil, err
+	}
+	m, err := archive.Manifest(r.Backup)
+	return archive.Source(m), err
+}
+
 // LoadRestore fills the cluster, calls repeat for what was decided since, and counts the blocks that the backup lacks. It may be repeated.
-func (a *Admin) LoadRestore(ctx context.Context, archive *backup.Archive, progress *backup.Progress, tell func(string), repeat func() error) (lacking uint64, _ error) {
+func (a *Admin) LoadRestore(ctx context.Context, source backup.Source, progress *backup.Progress, tell func(string), repeat func() error) (lacking uint64, _ error) {
 	r, err := a.restoring()
 	if err != nil {
 		return 0, err
 	}
 	founding := &wire.ClusterMap{}
-	m, err := archive.Manifest(r.Backup)
-	if err = errors.Join(err, founding.UnmarshalVT(r.Founding)); err != nil {
+	if err := founding.UnmarshalVT(r.Founding); err != nil {
 		return 0, err
 	}
-	if lacking, err = archive.Load(ctx, m, a.Servers(), founding, progress); err == nil {
-		err = a.putBackStraddlers(ctx, m.Began.UnixNano(), tell)
+	if lacking, err = backup.Load(ctx, source, a.Servers(), founding, progress); err == nil {
+		err = a.putBackStraddlers(ctx, r.Began.UnixNano(), tell)
 	}
 	if err == nil {
 		err = repeat()
@@ -167,7 +186,13 @@ func (a *Admin) OpenRestore(ctx context.Context, dir string, revoked []string) (
 		}
 		gateways = append(gateways, gateway.Name)
 	}
-	if err := a.Meta.Note(ctx, fmt.Sprintf("open the cluster, restored from backup %d of %s", r.Backup, r.Began.Format(time.RFC3339))); err != nil {
+	from := fmt.Sprint("backup ", r.Backup)
+	if r.Point != nil {
+		from = "the vault's point"
+	}
+	if err := a.Meta.Note(ctx, fmt.Sprintf("open the cluster, restored from %s of %s", from, r.Began.Format(time.RFC3339))); err != nil {
+		return nil, err
+	} else if err := a.forgetPoint(); err != nil {
 		return nil, err
 	}
 	return gateways, os.Remove(filepath.Join(a.Dir, restoreFile))

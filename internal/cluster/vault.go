@@ -20,6 +20,7 @@ import (
 	"vouch/internal/rpc"
 	"vouch/internal/vault"
 	"vouch/internal/vault/bucket"
+	"vouch/internal/vault/keeper"
 	"vouch/internal/wire"
 )
 
@@ -173,10 +174,59 @@ func (a *Admin) RotateVaultKey(ctx context.Context, keyPath string) error {
 // vaultPatience outlasts a keeper's death and its replacement, and the slowest page.
 const vaultPatience = 5 * time.Minute
 
-// FlushVault returns once the keepers have dealt with all that was acknowledged before the call.
-func (a *Admin) FlushVault(ctx context.Context) error {
-	return a.askVault(ctx, &wire.VaultCommand{Hurry: true}, func(asked, now *wire.VaultState) bool {
-		return now.Passed >= asked.Hurried && now.Walk == nil
+// FlushVault returns once the vault has a restore point with all that was acknowledged before the call.
+func (a *Admin) FlushVault(ctx context.Context) (*wire.VaultPoints, error) {
+	if err := a.askVault(ctx, &wire.VaultCommand{Hurry: true}, func(asked, now *wire.VaultState) bool {
+		return now.Passed >= asked.Hurried && now.Walk == nil && now.Point != nil && now.Point.Changes >= asked.Changes
+	}); err != nil {
+		return nil, err
+	}
+	return a.askChief(ctx, &wire.VaultPoints{}, func(asked, now *wire.VaultPoints) bool { return now.GetAnswered() >= asked.GetAsked() })
+}
+
+func (a *Admin) askChief(ctx context.Context, asks *wire.VaultPoints, done func(asked, now *wire.VaultPoints) bool) (last *wire.VaultPoints, _ error) {
+	_, state, err := a.vaultShards(ctx)
+	if err != nil {
+		return nil, err
+	}
+	asked, err := a.Meta.ChangeVault(ctx, &wire.VaultCommand{Shard: keeper.Chief, Vault: state.Vault, AskPoints: asks})
+	if err != nil {
+		return nil, err
+	} else if asked.GetPoints() == nil {
+		return nil, errors.New("the vault is not ready: finish 'vouch admin vault init' or 'vouch admin restore load'")
+	}
+	err = a.awaitVault(ctx, func(i int, now *wire.VaultState) bool {
+		if i+1 == keeper.Chief {
+			last = now.Points
+		}
+		return i+1 != keeper.Chief || done(asked.Points, now.Points)
+	})
+	return last, err
+}
+
+// DropPoints keeps only the restore points that a time, or a later one, needs. It returns once what only the others needed is deleted.
+func (a *Admin) DropPoints(ctx context.Context, before time.Time) error {
+	isNow := time.Until(before) > -time.Second
+	return a.audited(ctx, "drop the vault's restore points from before "+before.UTC().Format(time.RFC3339), func() (string, error) {
+		if isNow { // So that purged bytes are retired by then, and not only later.
+			if err := a.askVault(ctx, &wire.VaultCommand{Hurry: true}, func(asked, now *wire.VaultState) bool {
+				return now.Audits >= asked.ErasingAudit && now.ToEmpty == 0
+			}); err != nil {
+				return "", err
+			}
+		}
+		made, err := a.FlushVault(ctx)
+		if err != nil {
+			return "", err
+		}
+		drop := &wire.VaultPoints{DropNs: max(before.UnixNano(), 1)}
+		if isNow {
+			drop.DropNs = made.GetNewestNs()
+		}
+		if _, err := a.askChief(ctx, drop, func(asked, now *wire.VaultPoints) bool { return now.GetDroppedNs() >= asked.DropNs }); err != nil {
+			return "", err
+		}
+		return "", a.awaitPages(ctx, func(_ int, page *wire.VaultPage) bool { return !page.Deletable })
 	})
 }
 
@@ -187,7 +237,7 @@ func (a *Admin) VerifyVault(ctx context.Context) (damaged []string, _ error) {
 		return now.Audits >= asked.NextAudit.GetNumber()
 	}); err != nil {
 		return nil, err
-	} else if err := a.FlushVault(ctx); err != nil {
+	} else if _, err := a.FlushVault(ctx); err != nil {
 		return nil, err
 	}
 	const most = 100
@@ -209,15 +259,10 @@ func (a *Admin) VerifyVault(ctx context.Context) (damaged []string, _ error) {
 	return damaged, nil
 }
 
-// AwaitVaultErasure returns the vault's place if it may still have a purged file's bytes.
-func (a *Admin) AwaitVaultErasure(ctx context.Context) (left string) {
-	ctx, cancel := context.WithTimeout(ctx, 30*time.Second)
-	defer cancel()
-	shards, state, err := a.vaultShards(ctx)
-	if err != nil {
-		return ""
-	}
-	if a.awaitVault(ctx, func(i int, now *wire.VaultState) bool { return now.Erased() || shards[i].State.Erased() }) != nil {
+// UnerasedVault returns the vault's place if it may still have a purged file's bytes.
+func (a *Admin) UnerasedVault(ctx context.Context) (left string) {
+	shards, state, _ := a.vaultShards(ctx) // The collection has just reached every shard.
+	if slices.ContainsFunc(shards, func(p *wire.VaultPage) bool { return !p.State.Erased() }) {
 		return state.Place
 	}
 	return ""
@@ -236,8 +281,12 @@ func (a *Admin) askVault(ctx context.Context, command *wire.VaultCommand, done f
 	return a.awaitVault(ctx, func(i int, now *wire.VaultState) bool { return done(asked[i], now) })
 }
 
-// awaitVault gives up once the keepers of the shards that are not done have done nothing for too long, or for a short time and say why.
 func (a *Admin) awaitVault(ctx context.Context, done func(i int, now *wire.VaultState) bool) error {
+	return a.awaitPages(ctx, func(i int, page *wire.VaultPage) bool { return done(i, page.State) })
+}
+
+// awaitPages gives up once the keepers of the shards that are not done have done nothing for too long, or for a short time and say why.
+func (a *Admin) awaitPages(ctx context.Context, done func(i int, page *wire.VaultPage) bool) error {
 	const pause, explained = 100 * time.Millisecond, 15 * time.Second
 	var last string
 	finished := map[int]bool{}
@@ -249,8 +298,8 @@ func (a *Admin) awaitVault(ctx context.Context, done func(i int, now *wire.Vault
 		var progress string
 		for i, shard := range shards {
 			s := shard.State
-			if finished[i] = finished[i] || !s.Attached() || done(i, s); !finished[i] {
-				progress += fmt.Sprintln(min(s.Passed, s.Hurried), s.Deleted, s.Audits, s.Audit.GetAfter(), string(s.Walk.GetAfter()))
+			if finished[i] = finished[i] || !s.Attached() || done(i, shard); !finished[i] {
+				progress += fmt.Sprintln(min(s.Passed, s.Hurried), s.Deleted, s.Audits, s.Audit.GetAfter(), string(s.Walk.GetAfter()), s.ToEmpty)
 			}
 		}
 		if progress == "" {

@@ -22,15 +22,18 @@ const LongestLag = 5 * time.Minute
 // Vault sums up the shards' catalogs.
 type Vault struct {
 	Place string `json:"place"`
-	// LagS is how long the vault has lacked the oldest block that it lacks. It is zero only if it lacks none.
+	// LagS is the age of the oldest change that no restore point has. It is zero only if there is none.
 	LagS         float64 `json:"lag_s"`
 	Bytes        uint64  `json:"bytes"`
 	Objects      uint64  `json:"objects"`
 	WaitingBytes uint64  `json:"waiting_bytes"`
 	// Searching shards are going over all their blocks, for the first upload or after damage. What they find is not in WaitingBytes.
-	Searching      int    `json:"searching_shards"`
-	UnreadBlocks   uint64 `json:"unread_blocks"` // No server could supply them.
-	DamagedObjects uint64 `json:"damaged_objects"`
+	Searching       int       `json:"searching_shards"`
+	UnreadBlocks    uint64    `json:"unread_blocks"` // No server could supply them.
+	DamagedObjects  uint64    `json:"damaged_objects"`
+	ReplacedObjects uint64    `json:"replaced_objects"` // Damaged ones, ever.
+	OldestPoint     time.Time `json:"oldest_point,omitzero"`
+	NewestPoint     time.Time `json:"newest_point,omitzero"`
 	// Unerased says that it may still have a purged file's bytes.
 	Unerased bool      `json:"unerased"`
 	Audited  time.Time `json:"audited"` // The least recent shard's.
@@ -51,6 +54,9 @@ func SumVault(shards []*wire.VaultPage, answers []Answer) *Vault {
 	}
 	first := shards[at].State
 	v := &Vault{Place: first.Place, Audited: time.Unix(0, first.AuditedNs).UTC(), Problems: keeperProblems(first.Vault, answers)}
+	if p := first.Points; p.GetNewestNs() != 0 {
+		v.OldestPoint, v.NewestPoint = time.Unix(0, p.OldestNs).UTC(), time.Unix(0, p.NewestNs).UTC()
+	}
 	var without []uint32
 	for i, page := range shards {
 		s := page.State
@@ -61,6 +67,7 @@ func SumVault(shards []*wire.VaultPage, answers []Answer) *Vault {
 		v.LagS = max(v.LagS, page.Lag().Round(time.Millisecond).Seconds())
 		v.Bytes, v.Objects, v.WaitingBytes = v.Bytes+s.Bytes+s.RetiredBytes, v.Objects+s.Objects+s.Retired-s.Deleted, v.WaitingBytes+s.QueuedBytes
 		v.UnreadBlocks, v.DamagedObjects, v.Unerased = v.UnreadBlocks+s.Unread, v.DamagedObjects+s.Damaged, v.Unerased || !s.Erased()
+		v.ReplacedObjects += s.DamageFound - min(s.DamageFound, s.Damaged)
 		if audited := time.Unix(0, s.AuditedNs).UTC(); audited.Before(v.Audited) {
 			v.Audited = audited
 		}

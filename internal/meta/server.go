@@ -35,6 +35,7 @@ type Server struct {
 	keys       *signing.Keys
 	metrics    *metrics
 	control    controlGroup
+	changes    changeLogs
 	rewinds    rewinds
 	processors runqueue.Gauge
 	rounds     rounds
@@ -66,7 +67,7 @@ func Open(cfg Config) (*Server, error) {
 	var err error
 	s.host, err = replica.Open(replica.Config{
 		Name: cfg.Name, Dir: cfg.Dir, SettingsDir: cfg.SettingsDir, FS: cfg.FS, Founding: cfg.Founding, Restore: cfg.Restore, Dialer: cfg.Dialer,
-		Format: formats.Shard, ControlFormat: formats.Control, OpenMachine: s.openMachine, Idle: s.outgoing.Flush,
+		Format: formats.Shard, ControlFormat: formats.Control, OpenMachine: s.changes.record(s.openMachine), Idle: s.outgoing.Flush,
 		Logger: cfg.Logger, Registerer: cfg.Registerer,
 	})
 	if err != nil {

@@ -20,11 +20,12 @@ func (s *Server) registerVaultCalls(mux *rpc.Mux) {
 		return page, err
 	}))
 	wire.MetaChangeVault.Handle(mux, s.changeVault)
+	wire.MetaState.Handle(mux, s.readState)
 }
 
 func (s *Server) changeVault(ctx context.Context, conn *rpc.Conn, command *wire.VaultCommand) (*wire.VaultState, error) {
-	if command.Attach != nil && conn.Peer().Role != identity.Admin {
-		return nil, rpc.Errorf(rpc.Denied, "only an administrator chooses the vault")
+	if (command.Attach != nil || command.AskPoints != nil) && conn.Peer().Role != identity.Admin {
+		return nil, rpc.Errorf(rpc.Denied, "only an administrator chooses the vault, and what it keeps")
 	} else if err := s.host.Barrier(ctx, command.Shard); err != nil {
 		return nil, redirect(err)
 	} else if s.commandFormat(command.Shard) < formats.Vault {

@@ -2,6 +2,7 @@
 //
 //	owners/NUMBER                    which cluster may write: the highest, by the number of its restore
 //	blocks/SHARD/TERM-N/N-SALT       blocks, as object.go draws them
+//	meta/, points/, horizons/        restore points, as package points lists them
 //
 // No name and no unencrypted byte says anything of the content. Each object is sealed with AES-256-GCM,
 // under a key that derives from a secret, a random salt and the object's name. So nothing is ever sealed
@@ -16,6 +17,8 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"os"
+	"path/filepath"
 	"slices"
 
 	"vouch/internal/vault/bucket"
@@ -135,6 +138,12 @@ type Owner struct {
 const ownersDir = "owners"
 
 func (o Owner) name() string { return fmt.Sprintf("%s/%020d", ownersDir, o.Restore) }
+
+// IsIn reports a directory that seems to hold a vault.
+func IsIn(dir string) bool {
+	_, err := os.Stat(filepath.Join(dir, ownersDir))
+	return err == nil
+}
 
 // ErrEmpty means that the bucket answered, and has no vault.
 var ErrEmpty = errors.New("there is no vault")

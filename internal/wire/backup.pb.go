@@ -33,6 +33,7 @@ type Restore struct {
 	Authority     uint32                 `protobuf:"varint,5,opt,name=authority,proto3" json:"authority,omitempty"`                     // The one in use at the backup.
 	EmptyDisks    bool                   `protobuf:"varint,6,opt,name=empty_disks,json=emptyDisks,proto3" json:"empty_disks,omitempty"` // Its block servers take no disk of the cluster that was backed up, which may be alive.
 	BeganNs       int64                  `protobuf:"varint,7,opt,name=began_ns,json=beganNs,proto3" json:"began_ns,omitempty"`          // The backup's. Each shard is from a later instant of its own.
+	FromVault     bool                   `protobuf:"varint,80,opt,name=from_vault,json=fromVault,proto3" json:"from_vault,omitempty"`   // The backup is a restore point, so the shards keep their locations.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -114,6 +115,13 @@ func (x *Restore) GetBeganNs() int64 {
 		return x.BeganNs
 	}
 	return 0
+}
+
+func (x *Restore) GetFromVault() bool {
+	if x != nil {
+		return x.FromVault
+	}
+	return false
 }
 
 // ExportRequest asks a group's leader for its state as it is now. The leader
@@ -413,7 +421,7 @@ var File_backup_proto protoreflect.FileDescriptor
 
 const file_backup_proto_rawDesc = "" +
 	"\n" +
-	"\fbackup.proto\x12\x05vouch\"\xd1\x01\n" +
+	"\fbackup.proto\x12\x05vouch\"\xf0\x01\n" +
 	"\aRestore\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x16\n" +
 	"\x06backup\x18\x02 \x01(\fR\x06backup\x12\x1f\n" +
@@ -423,7 +431,9 @@ const file_backup_proto_rawDesc = "" +
 	"\tauthority\x18\x05 \x01(\rR\tauthority\x12\x1f\n" +
 	"\vempty_disks\x18\x06 \x01(\bR\n" +
 	"emptyDisks\x12\x19\n" +
-	"\bbegan_ns\x18\a \x01(\x03R\abeganNs\"=\n" +
+	"\bbegan_ns\x18\a \x01(\x03R\abeganNs\x12\x1d\n" +
+	"\n" +
+	"from_vault\x18P \x01(\bR\tfromVault\"=\n" +
 	"\rExportRequest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x16\n" +
 	"\x06unless\x18\x02 \x01(\fR\x06unless\"!\n" +

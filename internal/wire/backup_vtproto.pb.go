@@ -29,6 +29,7 @@ func (m *Restore) CloneVT() *Restore {
 	r.Authority = m.Authority
 	r.EmptyDisks = m.EmptyDisks
 	r.BeganNs = m.BeganNs
+	r.FromVault = m.FromVault
 	if rhs := m.Backup; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -228,6 +229,9 @@ func (this *Restore) EqualVT(that *Restore) bool {
 	if this.BeganNs != that.BeganNs {
 		return false
 	}
+	if this.FromVault != that.FromVault {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -408,6 +412,18 @@ func (m *Restore) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.FromVault {
+		i--
+		if m.FromVault {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0x80
 	}
 	if m.BeganNs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BeganNs))
@@ -763,6 +779,9 @@ func (m *Restore) SizeVT() (n int) {
 	if m.BeganNs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.BeganNs))
 	}
+	if m.FromVault {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1059,6 +1078,26 @@ func (m *Restore) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 80:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FromVault", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.FromVault = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1888,6 +1927,26 @@ func (m *Restore) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 80:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FromVault", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.FromVault = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

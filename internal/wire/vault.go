@@ -73,9 +73,14 @@ func (s *VaultState) Erased() bool {
 	return s.GetAudits() >= s.GetErasingAudit() && s.GetUnerased() == 0 && s.GetDeleted() >= s.GetEraseThrough()
 }
 
-// Lag is how long the vault has lacked the oldest block that it lacks. It is zero only if it lacks none.
+// Precedes reports a point that cannot have come after another, in one history.
+func (p *PointRef) Precedes(other *PointRef) bool {
+	return p.TimeNs < other.TimeNs || p.StartNs < other.StartNs
+}
+
+// Lag is how long the vault has lacked the oldest block, or its restore points the oldest change, that they lack. It is zero only if there is none.
 func (p *VaultPage) Lag() (lag time.Duration) {
-	for _, since := range []int64{p.OldestNs, p.State.GetUnreadSinceNs(), p.State.GetWalk().GetSinceNs()} {
+	for _, since := range []int64{p.OldestNs, p.State.GetUnreadSinceNs(), p.State.GetWalk().GetSinceNs(), p.State.GetChangedNs(), p.State.GetUnlistedNs()} {
 		if since != 0 {
 			lag = max(lag, time.Duration(p.NowNs-since), time.Millisecond)
 		}

@@ -33,7 +33,7 @@ const (
 	VaultQuery_KEYS     VaultQuery_Kind = 3
 	VaultQuery_OBJECTS  VaultQuery_Kind = 4 // In order of name.
 	VaultQuery_TO_EMPTY VaultQuery_Kind = 5
-	VaultQuery_RETIRED  VaultQuery_Kind = 6
+	VaultQuery_RETIRED  VaultQuery_Kind = 6 // Those that are past the horizon.
 	VaultQuery_LOCATE   VaultQuery_Kind = 7 // One key.
 )
 
@@ -85,7 +85,7 @@ func (x VaultQuery_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use VaultQuery_Kind.Descriptor instead.
 func (VaultQuery_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_vault_proto_rawDescGZIP(), []int{12, 0}
+	return file_vault_proto_rawDescGZIP(), []int{14, 0}
 }
 
 // VaultTerm is one keeper's spell of work on a shard.
@@ -204,7 +204,8 @@ type VaultObject struct {
 	DeadFolders   []uint64               `protobuf:"fixed64,5,rep,packed,name=dead_folders,json=deadFolders,proto3" json:"dead_folders,omitempty"` // Those of its other records, in order.
 	Leaving       bool                   `protobuf:"varint,6,opt,name=leaving,proto3" json:"leaving,omitempty"`                                    // Its live blocks are to be uploaded again.
 	Damaged       bool                   `protobuf:"varint,7,opt,name=damaged,proto3" json:"damaged,omitempty"`
-	Unerased      bool                   `protobuf:"varint,8,opt,name=unerased,proto3" json:"unerased,omitempty"` // It may have a purged file's bytes.
+	Unerased      bool                   `protobuf:"varint,8,opt,name=unerased,proto3" json:"unerased,omitempty"`                    // It may have a purged file's bytes.
+	RetiredNs     int64                  `protobuf:"varint,9,opt,name=retired_ns,json=retiredNs,proto3" json:"retired_ns,omitempty"` // In the queue of those to delete.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -295,6 +296,191 @@ func (x *VaultObject) GetUnerased() bool {
 	return false
 }
 
+func (x *VaultObject) GetRetiredNs() int64 {
+	if x != nil {
+		return x.RetiredNs
+	}
+	return 0
+}
+
+// PointRef is what a shard, and a restore point, know of a ShardPoint.
+type PointRef struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	TimeNs        int64                  `protobuf:"varint,2,opt,name=time_ns,json=timeNs,proto3" json:"time_ns,omitempty"`    // The shard's clock in it.
+	StartNs       int64                  `protobuf:"varint,3,opt,name=start_ns,json=startNs,proto3" json:"start_ns,omitempty"` // Its chain's,
+	Index         uint64                 `protobuf:"varint,4,opt,name=index,proto3" json:"index,omitempty"`                    // and that one's position.
+	Changes       uint64                 `protobuf:"varint,5,opt,name=changes,proto3" json:"changes,omitempty"`                // As in VaultState.
+	Lacks         uint64                 `protobuf:"varint,6,opt,name=lacks,proto3" json:"lacks,omitempty"`                    // Blocks that no server could supply, and damaged objects.
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PointRef) Reset() {
+	*x = PointRef{}
+	mi := &file_vault_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PointRef) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PointRef) ProtoMessage() {}
+
+func (x *PointRef) ProtoReflect() protoreflect.Message {
+	mi := &file_vault_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PointRef.ProtoReflect.Descriptor instead.
+func (*PointRef) Descriptor() ([]byte, []int) {
+	return file_vault_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *PointRef) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *PointRef) GetTimeNs() int64 {
+	if x != nil {
+		return x.TimeNs
+	}
+	return 0
+}
+
+func (x *PointRef) GetStartNs() int64 {
+	if x != nil {
+		return x.StartNs
+	}
+	return 0
+}
+
+func (x *PointRef) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *PointRef) GetChanges() uint64 {
+	if x != nil {
+		return x.Changes
+	}
+	return 0
+}
+
+func (x *PointRef) GetLacks() uint64 {
+	if x != nil {
+		return x.Lacks
+	}
+	return 0
+}
+
+// VaultPoints is what the first shard knows of the cluster's restore points.
+type VaultPoints struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	NewestNs      int64                  `protobuf:"varint,1,opt,name=newest_ns,json=newestNs,proto3" json:"newest_ns,omitempty"`
+	Lacks         uint64                 `protobuf:"varint,2,opt,name=lacks,proto3" json:"lacks,omitempty"` // That one's.
+	OldestNs      int64                  `protobuf:"varint,3,opt,name=oldest_ns,json=oldestNs,proto3" json:"oldest_ns,omitempty"`
+	Asked         uint64                 `protobuf:"varint,4,opt,name=asked,proto3" json:"asked,omitempty"`                 // Counts the times that someone has waited for one,
+	Answered      uint64                 `protobuf:"varint,5,opt,name=answered,proto3" json:"answered,omitempty"`           // and this is that count as the newest began.
+	DropNs        int64                  `protobuf:"varint,6,opt,name=drop_ns,json=dropNs,proto3" json:"drop_ns,omitempty"` // An administrator wants none kept that only an earlier time needs.
+	DroppedNs     int64                  `protobuf:"varint,7,opt,name=dropped_ns,json=droppedNs,proto3" json:"dropped_ns,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *VaultPoints) Reset() {
+	*x = VaultPoints{}
+	mi := &file_vault_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *VaultPoints) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*VaultPoints) ProtoMessage() {}
+
+func (x *VaultPoints) ProtoReflect() protoreflect.Message {
+	mi := &file_vault_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use VaultPoints.ProtoReflect.Descriptor instead.
+func (*VaultPoints) Descriptor() ([]byte, []int) {
+	return file_vault_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *VaultPoints) GetNewestNs() int64 {
+	if x != nil {
+		return x.NewestNs
+	}
+	return 0
+}
+
+func (x *VaultPoints) GetLacks() uint64 {
+	if x != nil {
+		return x.Lacks
+	}
+	return 0
+}
+
+func (x *VaultPoints) GetOldestNs() int64 {
+	if x != nil {
+		return x.OldestNs
+	}
+	return 0
+}
+
+func (x *VaultPoints) GetAsked() uint64 {
+	if x != nil {
+		return x.Asked
+	}
+	return 0
+}
+
+func (x *VaultPoints) GetAnswered() uint64 {
+	if x != nil {
+		return x.Answered
+	}
+	return 0
+}
+
+func (x *VaultPoints) GetDropNs() int64 {
+	if x != nil {
+		return x.DropNs
+	}
+	return 0
+}
+
+func (x *VaultPoints) GetDroppedNs() int64 {
+	if x != nil {
+		return x.DroppedNs
+	}
+	return 0
+}
+
 // VaultBlocks lists blocks, or an object's records.
 type VaultBlocks struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -306,7 +492,7 @@ type VaultBlocks struct {
 
 func (x *VaultBlocks) Reset() {
 	*x = VaultBlocks{}
-	mi := &file_vault_proto_msgTypes[3]
+	mi := &file_vault_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -318,7 +504,7 @@ func (x *VaultBlocks) String() string {
 func (*VaultBlocks) ProtoMessage() {}
 
 func (x *VaultBlocks) ProtoReflect() protoreflect.Message {
-	mi := &file_vault_proto_msgTypes[3]
+	mi := &file_vault_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -331,7 +517,7 @@ func (x *VaultBlocks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VaultBlocks.ProtoReflect.Descriptor instead.
 func (*VaultBlocks) Descriptor() ([]byte, []int) {
-	return file_vault_proto_rawDescGZIP(), []int{3}
+	return file_vault_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *VaultBlocks) GetKeys() []byte {
@@ -360,7 +546,7 @@ type VaultEntry struct {
 
 func (x *VaultEntry) Reset() {
 	*x = VaultEntry{}
-	mi := &file_vault_proto_msgTypes[4]
+	mi := &file_vault_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -372,7 +558,7 @@ func (x *VaultEntry) String() string {
 func (*VaultEntry) ProtoMessage() {}
 
 func (x *VaultEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_vault_proto_msgTypes[4]
+	mi := &file_vault_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -385,7 +571,7 @@ func (x *VaultEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VaultEntry.ProtoReflect.Descriptor instead.
 func (*VaultEntry) Descriptor() ([]byte, []int) {
-	return file_vault_proto_rawDescGZIP(), []int{4}
+	return file_vault_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *VaultEntry) GetBlocks() *VaultBlocks {
@@ -415,13 +601,14 @@ type VaultWalk struct {
 	After         []byte                 `protobuf:"bytes,1,opt,name=after,proto3" json:"after,omitempty"`
 	SinceNs       int64                  `protobuf:"varint,2,opt,name=since_ns,json=sinceNs,proto3" json:"since_ns,omitempty"`
 	Again         bool                   `protobuf:"varint,3,opt,name=again,proto3" json:"again,omitempty"` // An object was found damaged meanwhile.
+	First         bool                   `protobuf:"varint,4,opt,name=first,proto3" json:"first,omitempty"` // There is no point until it has ended.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *VaultWalk) Reset() {
 	*x = VaultWalk{}
-	mi := &file_vault_proto_msgTypes[5]
+	mi := &file_vault_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -433,7 +620,7 @@ func (x *VaultWalk) String() string {
 func (*VaultWalk) ProtoMessage() {}
 
 func (x *VaultWalk) ProtoReflect() protoreflect.Message {
-	mi := &file_vault_proto_msgTypes[5]
+	mi := &file_vault_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -446,7 +633,7 @@ func (x *VaultWalk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VaultWalk.ProtoReflect.Descriptor instead.
 func (*VaultWalk) Descriptor() ([]byte, []int) {
-	return file_vault_proto_rawDescGZIP(), []int{5}
+	return file_vault_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *VaultWalk) GetAfter() []byte {
@@ -470,6 +657,13 @@ func (x *VaultWalk) GetAgain() bool {
 	return false
 }
 
+func (x *VaultWalk) GetFirst() bool {
+	if x != nil {
+		return x.First
+	}
+	return false
+}
+
 // VaultAudit compares a shard's objects with the store's.
 type VaultAudit struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -484,7 +678,7 @@ type VaultAudit struct {
 
 func (x *VaultAudit) Reset() {
 	*x = VaultAudit{}
-	mi := &file_vault_proto_msgTypes[6]
+	mi := &file_vault_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -496,7 +690,7 @@ func (x *VaultAudit) String() string {
 func (*VaultAudit) ProtoMessage() {}
 
 func (x *VaultAudit) ProtoReflect() protoreflect.Message {
-	mi := &file_vault_proto_msgTypes[6]
+	mi := &file_vault_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -509,7 +703,7 @@ func (x *VaultAudit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VaultAudit.ProtoReflect.Descriptor instead.
 func (*VaultAudit) Descriptor() ([]byte, []int) {
-	return file_vault_proto_rawDescGZIP(), []int{6}
+	return file_vault_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *VaultAudit) GetNumber() uint64 {
@@ -548,42 +742,52 @@ func (x *VaultAudit) GetObjects() uint64 {
 }
 
 type VaultState struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Vault         []byte                 `protobuf:"bytes,1,opt,name=vault,proto3" json:"vault,omitempty"` // Its id. Empty if the shard has none.
-	Place         string                 `protobuf:"bytes,2,opt,name=place,proto3" json:"place,omitempty"` // For people.
-	Term          *VaultTerm             `protobuf:"bytes,3,opt,name=term,proto3" json:"term,omitempty"`
-	Serial        uint64                 `protobuf:"varint,4,opt,name=serial,proto3" json:"serial,omitempty"`                        // Of the term's last command.
-	FirstTerm     uint64                 `protobuf:"varint,5,opt,name=first_term,json=firstTerm,proto3" json:"first_term,omitempty"` // A location of an earlier one is in a former vault.
-	Cleared       []byte                 `protobuf:"bytes,6,opt,name=cleared,proto3" json:"cleared,omitempty"`                       // How far that vault's rows have been deleted.
-	Queued        uint64                 `protobuf:"varint,7,opt,name=queued,proto3" json:"queued,omitempty"`                        // The last position in the queue,
-	Passed        uint64                 `protobuf:"varint,8,opt,name=passed,proto3" json:"passed,omitempty"`                        // the last that has been dealt with,
-	Hurried       uint64                 `protobuf:"varint,9,opt,name=hurried,proto3" json:"hurried,omitempty"`                      // and the last that someone waits for.
-	QueuedBytes   uint64                 `protobuf:"varint,10,opt,name=queued_bytes,json=queuedBytes,proto3" json:"queued_bytes,omitempty"`
-	Unread        uint64                 `protobuf:"varint,11,opt,name=unread,proto3" json:"unread,omitempty"` // Blocks in such entries.
-	UnreadSinceNs int64                  `protobuf:"varint,12,opt,name=unread_since_ns,json=unreadSinceNs,proto3" json:"unread_since_ns,omitempty"`
-	Walk          *VaultWalk             `protobuf:"bytes,13,opt,name=walk,proto3" json:"walk,omitempty"`
-	Objects       uint64                 `protobuf:"varint,14,opt,name=objects,proto3" json:"objects,omitempty"` // Of those that are not retired, like the next four.
-	Bytes         uint64                 `protobuf:"varint,15,opt,name=bytes,proto3" json:"bytes,omitempty"`
-	Damaged       uint64                 `protobuf:"varint,16,opt,name=damaged,proto3" json:"damaged,omitempty"`
-	Unerased      uint64                 `protobuf:"varint,17,opt,name=unerased,proto3" json:"unerased,omitempty"`
-	ToEmpty       uint64                 `protobuf:"varint,18,opt,name=to_empty,json=toEmpty,proto3" json:"to_empty,omitempty"`                // Leaving objects whose tables have yet to be read.
-	Retired       uint64                 `protobuf:"varint,19,opt,name=retired,proto3" json:"retired,omitempty"`                               // The last position in the queue of objects to delete,
-	Deleted       uint64                 `protobuf:"varint,20,opt,name=deleted,proto3" json:"deleted,omitempty"`                               // the last that is gone,
-	EraseThrough  uint64                 `protobuf:"varint,21,opt,name=erase_through,json=eraseThrough,proto3" json:"erase_through,omitempty"` // and the last that may have a purged file's bytes.
-	RetiredBytes  uint64                 `protobuf:"varint,22,opt,name=retired_bytes,json=retiredBytes,proto3" json:"retired_bytes,omitempty"`
-	Audit         *VaultAudit            `protobuf:"bytes,23,opt,name=audit,proto3" json:"audit,omitempty"`
-	NextAudit     *VaultAudit            `protobuf:"bytes,24,opt,name=next_audit,json=nextAudit,proto3" json:"next_audit,omitempty"`
-	Audits        uint64                 `protobuf:"varint,25,opt,name=audits,proto3" json:"audits,omitempty"` // The number of the last that ended.
-	AuditedNs     int64                  `protobuf:"varint,26,opt,name=audited_ns,json=auditedNs,proto3" json:"audited_ns,omitempty"`
-	ErasingAudit  uint64                 `protobuf:"varint,27,opt,name=erasing_audit,json=erasingAudit,proto3" json:"erasing_audit,omitempty"` // The number of the last that a purge has asked for.
-	Reign         uint64                 `protobuf:"fixed64,28,opt,name=reign,proto3" json:"reign,omitempty"`                                  // Of the last command that may have changed this, as in HistoryMark.
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Vault          []byte                 `protobuf:"bytes,1,opt,name=vault,proto3" json:"vault,omitempty"` // Its id. Empty if the shard has none.
+	Place          string                 `protobuf:"bytes,2,opt,name=place,proto3" json:"place,omitempty"` // For people.
+	Term           *VaultTerm             `protobuf:"bytes,3,opt,name=term,proto3" json:"term,omitempty"`
+	Serial         uint64                 `protobuf:"varint,4,opt,name=serial,proto3" json:"serial,omitempty"`                        // Of the term's last command.
+	FirstTerm      uint64                 `protobuf:"varint,5,opt,name=first_term,json=firstTerm,proto3" json:"first_term,omitempty"` // A location of an earlier one is in a former vault.
+	Cleared        []byte                 `protobuf:"bytes,6,opt,name=cleared,proto3" json:"cleared,omitempty"`                       // How far that vault's rows have been deleted.
+	Queued         uint64                 `protobuf:"varint,7,opt,name=queued,proto3" json:"queued,omitempty"`                        // The last position in the queue,
+	Passed         uint64                 `protobuf:"varint,8,opt,name=passed,proto3" json:"passed,omitempty"`                        // the last that has been dealt with,
+	Hurried        uint64                 `protobuf:"varint,9,opt,name=hurried,proto3" json:"hurried,omitempty"`                      // and the last that someone waits for.
+	QueuedBytes    uint64                 `protobuf:"varint,10,opt,name=queued_bytes,json=queuedBytes,proto3" json:"queued_bytes,omitempty"`
+	Unread         uint64                 `protobuf:"varint,11,opt,name=unread,proto3" json:"unread,omitempty"` // Blocks in such entries.
+	UnreadSinceNs  int64                  `protobuf:"varint,12,opt,name=unread_since_ns,json=unreadSinceNs,proto3" json:"unread_since_ns,omitempty"`
+	Walk           *VaultWalk             `protobuf:"bytes,13,opt,name=walk,proto3" json:"walk,omitempty"`
+	Objects        uint64                 `protobuf:"varint,14,opt,name=objects,proto3" json:"objects,omitempty"` // Of those that are not retired, like the next four.
+	Bytes          uint64                 `protobuf:"varint,15,opt,name=bytes,proto3" json:"bytes,omitempty"`
+	Damaged        uint64                 `protobuf:"varint,16,opt,name=damaged,proto3" json:"damaged,omitempty"`
+	Unerased       uint64                 `protobuf:"varint,17,opt,name=unerased,proto3" json:"unerased,omitempty"`
+	ToEmpty        uint64                 `protobuf:"varint,18,opt,name=to_empty,json=toEmpty,proto3" json:"to_empty,omitempty"`                // Leaving objects whose tables have yet to be read.
+	Retired        uint64                 `protobuf:"varint,19,opt,name=retired,proto3" json:"retired,omitempty"`                               // The last position in the queue of objects to delete,
+	Deleted        uint64                 `protobuf:"varint,20,opt,name=deleted,proto3" json:"deleted,omitempty"`                               // the last that is gone,
+	EraseThrough   uint64                 `protobuf:"varint,21,opt,name=erase_through,json=eraseThrough,proto3" json:"erase_through,omitempty"` // and the last that may have a purged file's bytes.
+	RetiredBytes   uint64                 `protobuf:"varint,22,opt,name=retired_bytes,json=retiredBytes,proto3" json:"retired_bytes,omitempty"`
+	Audit          *VaultAudit            `protobuf:"bytes,23,opt,name=audit,proto3" json:"audit,omitempty"`
+	NextAudit      *VaultAudit            `protobuf:"bytes,24,opt,name=next_audit,json=nextAudit,proto3" json:"next_audit,omitempty"`
+	Audits         uint64                 `protobuf:"varint,25,opt,name=audits,proto3" json:"audits,omitempty"` // The number of the last that ended.
+	AuditedNs      int64                  `protobuf:"varint,26,opt,name=audited_ns,json=auditedNs,proto3" json:"audited_ns,omitempty"`
+	ErasingAudit   uint64                 `protobuf:"varint,27,opt,name=erasing_audit,json=erasingAudit,proto3" json:"erasing_audit,omitempty"` // The number of the last that a purge has asked for.
+	Reign          uint64                 `protobuf:"fixed64,28,opt,name=reign,proto3" json:"reign,omitempty"`                                  // Of the last command that may have changed this, as in HistoryMark.
+	ClockNs        int64                  `protobuf:"varint,29,opt,name=clock_ns,json=clockNs,proto3" json:"clock_ns,omitempty"`                // The time of that command, or just past the one before.
+	Changes        uint64                 `protobuf:"varint,30,opt,name=changes,proto3" json:"changes,omitempty"`                               // Counts the commands that a restore point should have.
+	HurriedChanges uint64                 `protobuf:"varint,31,opt,name=hurried_changes,json=hurriedChanges,proto3" json:"hurried_changes,omitempty"`
+	ChangedNs      int64                  `protobuf:"varint,32,opt,name=changed_ns,json=changedNs,proto3" json:"changed_ns,omitempty"`    // The first of them that `point` lacks is no earlier. Zero if there is none.
+	Point          *PointRef              `protobuf:"bytes,33,opt,name=point,proto3" json:"point,omitempty"`                              // The newest.
+	UnlistedNs     int64                  `protobuf:"varint,34,opt,name=unlisted_ns,json=unlistedNs,proto3" json:"unlisted_ns,omitempty"` // As changed_ns, for what `point` has and no restore point does.
+	HorizonNs      int64                  `protobuf:"varint,35,opt,name=horizon_ns,json=horizonNs,proto3" json:"horizon_ns,omitempty"`    // No restore point needs an object that was retired by then.
+	Points         *VaultPoints           `protobuf:"bytes,36,opt,name=points,proto3" json:"points,omitempty"`
+	Adopting       bool                   `protobuf:"varint,37,opt,name=adopting,proto3" json:"adopting,omitempty"`                          // The shard has been restored, and has yet to hear of its point's uploads.
+	DamageFound    uint64                 `protobuf:"varint,38,opt,name=damage_found,json=damageFound,proto3" json:"damage_found,omitempty"` // Objects, ever.
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *VaultState) Reset() {
 	*x = VaultState{}
-	mi := &file_vault_proto_msgTypes[7]
+	mi := &file_vault_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -595,7 +799,7 @@ func (x *VaultState) String() string {
 func (*VaultState) ProtoMessage() {}
 
 func (x *VaultState) ProtoReflect() protoreflect.Message {
-	mi := &file_vault_proto_msgTypes[7]
+	mi := &file_vault_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -608,7 +812,7 @@ func (x *VaultState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VaultState.ProtoReflect.Descriptor instead.
 func (*VaultState) Descriptor() ([]byte, []int) {
-	return file_vault_proto_rawDescGZIP(), []int{7}
+	return file_vault_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *VaultState) GetVault() []byte {
@@ -807,6 +1011,76 @@ func (x *VaultState) GetReign() uint64 {
 	return 0
 }
 
+func (x *VaultState) GetClockNs() int64 {
+	if x != nil {
+		return x.ClockNs
+	}
+	return 0
+}
+
+func (x *VaultState) GetChanges() uint64 {
+	if x != nil {
+		return x.Changes
+	}
+	return 0
+}
+
+func (x *VaultState) GetHurriedChanges() uint64 {
+	if x != nil {
+		return x.HurriedChanges
+	}
+	return 0
+}
+
+func (x *VaultState) GetChangedNs() int64 {
+	if x != nil {
+		return x.ChangedNs
+	}
+	return 0
+}
+
+func (x *VaultState) GetPoint() *PointRef {
+	if x != nil {
+		return x.Point
+	}
+	return nil
+}
+
+func (x *VaultState) GetUnlistedNs() int64 {
+	if x != nil {
+		return x.UnlistedNs
+	}
+	return 0
+}
+
+func (x *VaultState) GetHorizonNs() int64 {
+	if x != nil {
+		return x.HorizonNs
+	}
+	return 0
+}
+
+func (x *VaultState) GetPoints() *VaultPoints {
+	if x != nil {
+		return x.Points
+	}
+	return nil
+}
+
+func (x *VaultState) GetAdopting() bool {
+	if x != nil {
+		return x.Adopting
+	}
+	return false
+}
+
+func (x *VaultState) GetDamageFound() uint64 {
+	if x != nil {
+		return x.DamageFound
+	}
+	return 0
+}
+
 // VaultCommand does one of these things. Those from `shelve` on are the keeper's, and count only in its term, once.
 type VaultCommand struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -821,17 +1095,24 @@ type VaultCommand struct {
 	Damage        *ObjectID              `protobuf:"bytes,8,opt,name=damage,proto3" json:"damage,omitempty"`
 	EraseAgain    uint64                 `protobuf:"fixed64,9,opt,name=erase_again,json=eraseAgain,proto3" json:"erase_again,omitempty"` // A folder, of which a server has just stored a block that nothing names.
 	Begin         []byte                 `protobuf:"bytes,10,opt,name=begin,proto3" json:"begin,omitempty"`                              // The salt of a new term.
+	Listed        *PointRef              `protobuf:"bytes,16,opt,name=listed,proto3" json:"listed,omitempty"`                            // The shard's, in the newest restore point.
+	HorizonNs     int64                  `protobuf:"varint,17,opt,name=horizon_ns,json=horizonNs,proto3" json:"horizon_ns,omitempty"`
+	AskPoints     *VaultPoints           `protobuf:"bytes,18,opt,name=ask_points,json=askPoints,proto3" json:"ask_points,omitempty"` // For a new one, or to drop some.
+	Adopt         []*VaultUpload         `protobuf:"bytes,19,rep,name=adopt,proto3" json:"adopt,omitempty"`
+	Adopted       *string                `protobuf:"bytes,20,opt,name=adopted,proto3,oneof" json:"adopted,omitempty"` // The place.
 	Shelve        []*VaultUpload         `protobuf:"bytes,11,rep,name=shelve,proto3" json:"shelve,omitempty"`
 	Pass          *VaultPass             `protobuf:"bytes,12,opt,name=pass,proto3" json:"pass,omitempty"`
 	Findings      *VaultFindings         `protobuf:"bytes,13,opt,name=findings,proto3" json:"findings,omitempty"`
 	Deleted       uint64                 `protobuf:"varint,14,opt,name=deleted,proto3" json:"deleted,omitempty"`
+	Point         *PointRef              `protobuf:"bytes,21,opt,name=point,proto3" json:"point,omitempty"`   // One with no name says that the last is damaged.
+	Points        *VaultPoints           `protobuf:"bytes,22,opt,name=points,proto3" json:"points,omitempty"` // What is not zero.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *VaultCommand) Reset() {
 	*x = VaultCommand{}
-	mi := &file_vault_proto_msgTypes[8]
+	mi := &file_vault_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -843,7 +1124,7 @@ func (x *VaultCommand) String() string {
 func (*VaultCommand) ProtoMessage() {}
 
 func (x *VaultCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_vault_proto_msgTypes[8]
+	mi := &file_vault_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -856,7 +1137,7 @@ func (x *VaultCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VaultCommand.ProtoReflect.Descriptor instead.
 func (*VaultCommand) Descriptor() ([]byte, []int) {
-	return file_vault_proto_rawDescGZIP(), []int{8}
+	return file_vault_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *VaultCommand) GetShard() uint32 {
@@ -936,6 +1217,41 @@ func (x *VaultCommand) GetBegin() []byte {
 	return nil
 }
 
+func (x *VaultCommand) GetListed() *PointRef {
+	if x != nil {
+		return x.Listed
+	}
+	return nil
+}
+
+func (x *VaultCommand) GetHorizonNs() int64 {
+	if x != nil {
+		return x.HorizonNs
+	}
+	return 0
+}
+
+func (x *VaultCommand) GetAskPoints() *VaultPoints {
+	if x != nil {
+		return x.AskPoints
+	}
+	return nil
+}
+
+func (x *VaultCommand) GetAdopt() []*VaultUpload {
+	if x != nil {
+		return x.Adopt
+	}
+	return nil
+}
+
+func (x *VaultCommand) GetAdopted() string {
+	if x != nil && x.Adopted != nil {
+		return *x.Adopted
+	}
+	return ""
+}
+
 func (x *VaultCommand) GetShelve() []*VaultUpload {
 	if x != nil {
 		return x.Shelve
@@ -964,6 +1280,20 @@ func (x *VaultCommand) GetDeleted() uint64 {
 	return 0
 }
 
+func (x *VaultCommand) GetPoint() *PointRef {
+	if x != nil {
+		return x.Point
+	}
+	return nil
+}
+
+func (x *VaultCommand) GetPoints() *VaultPoints {
+	if x != nil {
+		return x.Points
+	}
+	return nil
+}
+
 type VaultUpload struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Id            *ObjectID              `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -975,7 +1305,7 @@ type VaultUpload struct {
 
 func (x *VaultUpload) Reset() {
 	*x = VaultUpload{}
-	mi := &file_vault_proto_msgTypes[9]
+	mi := &file_vault_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -987,7 +1317,7 @@ func (x *VaultUpload) String() string {
 func (*VaultUpload) ProtoMessage() {}
 
 func (x *VaultUpload) ProtoReflect() protoreflect.Message {
-	mi := &file_vault_proto_msgTypes[9]
+	mi := &file_vault_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1000,7 +1330,7 @@ func (x *VaultUpload) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VaultUpload.ProtoReflect.Descriptor instead.
 func (*VaultUpload) Descriptor() ([]byte, []int) {
-	return file_vault_proto_rawDescGZIP(), []int{9}
+	return file_vault_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *VaultUpload) GetId() *ObjectID {
@@ -1037,7 +1367,7 @@ type VaultPass struct {
 
 func (x *VaultPass) Reset() {
 	*x = VaultPass{}
-	mi := &file_vault_proto_msgTypes[10]
+	mi := &file_vault_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1049,7 +1379,7 @@ func (x *VaultPass) String() string {
 func (*VaultPass) ProtoMessage() {}
 
 func (x *VaultPass) ProtoReflect() protoreflect.Message {
-	mi := &file_vault_proto_msgTypes[10]
+	mi := &file_vault_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1062,7 +1392,7 @@ func (x *VaultPass) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VaultPass.ProtoReflect.Descriptor instead.
 func (*VaultPass) Descriptor() ([]byte, []int) {
-	return file_vault_proto_rawDescGZIP(), []int{10}
+	return file_vault_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *VaultPass) GetThrough() uint64 {
@@ -1107,7 +1437,7 @@ type VaultFindings struct {
 
 func (x *VaultFindings) Reset() {
 	*x = VaultFindings{}
-	mi := &file_vault_proto_msgTypes[11]
+	mi := &file_vault_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1119,7 +1449,7 @@ func (x *VaultFindings) String() string {
 func (*VaultFindings) ProtoMessage() {}
 
 func (x *VaultFindings) ProtoReflect() protoreflect.Message {
-	mi := &file_vault_proto_msgTypes[11]
+	mi := &file_vault_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1132,7 +1462,7 @@ func (x *VaultFindings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VaultFindings.ProtoReflect.Descriptor instead.
 func (*VaultFindings) Descriptor() ([]byte, []int) {
-	return file_vault_proto_rawDescGZIP(), []int{11}
+	return file_vault_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *VaultFindings) GetThrough() string {
@@ -1183,7 +1513,7 @@ type VaultQuery struct {
 
 func (x *VaultQuery) Reset() {
 	*x = VaultQuery{}
-	mi := &file_vault_proto_msgTypes[12]
+	mi := &file_vault_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1195,7 +1525,7 @@ func (x *VaultQuery) String() string {
 func (*VaultQuery) ProtoMessage() {}
 
 func (x *VaultQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_vault_proto_msgTypes[12]
+	mi := &file_vault_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1208,7 +1538,7 @@ func (x *VaultQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VaultQuery.ProtoReflect.Descriptor instead.
 func (*VaultQuery) Descriptor() ([]byte, []int) {
-	return file_vault_proto_rawDescGZIP(), []int{12}
+	return file_vault_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *VaultQuery) GetShard() uint32 {
@@ -1247,13 +1577,16 @@ func (x *VaultQuery) GetLimit() uint32 {
 }
 
 type VaultPage struct {
-	state    protoimpl.MessageState `protogen:"open.v1"`
-	State    *VaultState            `protobuf:"bytes,1,opt,name=state,proto3" json:"state,omitempty"`
-	NowNs    int64                  `protobuf:"varint,2,opt,name=now_ns,json=nowNs,proto3" json:"now_ns,omitempty"`          // By the clock that dates the queue.
-	OldestNs int64                  `protobuf:"varint,3,opt,name=oldest_ns,json=oldestNs,proto3" json:"oldest_ns,omitempty"` // The time of the queue's first entry.
-	Blocks   *VaultBlocks           `protobuf:"bytes,4,opt,name=blocks,proto3" json:"blocks,omitempty"`
-	Pass     *VaultPass             `protobuf:"bytes,5,opt,name=pass,proto3" json:"pass,omitempty"` // What to say once those are dealt with.
-	Objects  []*VaultObject         `protobuf:"bytes,6,rep,name=objects,proto3" json:"objects,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	State     *VaultState            `protobuf:"bytes,1,opt,name=state,proto3" json:"state,omitempty"`
+	NowNs     int64                  `protobuf:"varint,2,opt,name=now_ns,json=nowNs,proto3" json:"now_ns,omitempty"`          // By the clock that dates the queue.
+	OldestNs  int64                  `protobuf:"varint,3,opt,name=oldest_ns,json=oldestNs,proto3" json:"oldest_ns,omitempty"` // The time of the queue's first entry.
+	Blocks    *VaultBlocks           `protobuf:"bytes,4,opt,name=blocks,proto3" json:"blocks,omitempty"`
+	Pass      *VaultPass             `protobuf:"bytes,5,opt,name=pass,proto3" json:"pass,omitempty"`             // What to say once those are dealt with.
+	Dropped   bool                   `protobuf:"varint,12,opt,name=dropped,proto3" json:"dropped,omitempty"`     // Some in the queue were no longer retained.
+	Deletable bool                   `protobuf:"varint,13,opt,name=deletable,proto3" json:"deletable,omitempty"` // A retired object is past the horizon.
+	RunningNs int64                  `protobuf:"varint,14,opt,name=running_ns,json=runningNs,proto3" json:"running_ns,omitempty"`
+	Objects   []*VaultObject         `protobuf:"bytes,6,rep,name=objects,proto3" json:"objects,omitempty"`
 	// For one key, whose object is in `objects` if it has one.
 	Retained      bool         `protobuf:"varint,7,opt,name=retained,proto3" json:"retained,omitempty"`
 	Offset        uint32       `protobuf:"varint,8,opt,name=offset,proto3" json:"offset,omitempty"`
@@ -1266,7 +1599,7 @@ type VaultPage struct {
 
 func (x *VaultPage) Reset() {
 	*x = VaultPage{}
-	mi := &file_vault_proto_msgTypes[13]
+	mi := &file_vault_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1278,7 +1611,7 @@ func (x *VaultPage) String() string {
 func (*VaultPage) ProtoMessage() {}
 
 func (x *VaultPage) ProtoReflect() protoreflect.Message {
-	mi := &file_vault_proto_msgTypes[13]
+	mi := &file_vault_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1291,7 +1624,7 @@ func (x *VaultPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VaultPage.ProtoReflect.Descriptor instead.
 func (*VaultPage) Descriptor() ([]byte, []int) {
-	return file_vault_proto_rawDescGZIP(), []int{13}
+	return file_vault_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *VaultPage) GetState() *VaultState {
@@ -1327,6 +1660,27 @@ func (x *VaultPage) GetPass() *VaultPass {
 		return x.Pass
 	}
 	return nil
+}
+
+func (x *VaultPage) GetDropped() bool {
+	if x != nil {
+		return x.Dropped
+	}
+	return false
+}
+
+func (x *VaultPage) GetDeletable() bool {
+	if x != nil {
+		return x.Deletable
+	}
+	return false
+}
+
+func (x *VaultPage) GetRunningNs() int64 {
+	if x != nil {
+		return x.RunningNs
+	}
+	return 0
 }
 
 func (x *VaultPage) GetObjects() []*VaultObject {
@@ -1382,7 +1736,7 @@ type KeeperStatus struct {
 
 func (x *KeeperStatus) Reset() {
 	*x = KeeperStatus{}
-	mi := &file_vault_proto_msgTypes[14]
+	mi := &file_vault_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1394,7 +1748,7 @@ func (x *KeeperStatus) String() string {
 func (*KeeperStatus) ProtoMessage() {}
 
 func (x *KeeperStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_vault_proto_msgTypes[14]
+	mi := &file_vault_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1407,7 +1761,7 @@ func (x *KeeperStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeeperStatus.ProtoReflect.Descriptor instead.
 func (*KeeperStatus) Descriptor() ([]byte, []int) {
-	return file_vault_proto_rawDescGZIP(), []int{14}
+	return file_vault_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *KeeperStatus) GetVault() []byte {
@@ -1434,7 +1788,7 @@ const file_vault_proto_rawDesc = "" +
 	"\x04salt\x18\x02 \x01(\fR\x04salt\"H\n" +
 	"\bObjectID\x12$\n" +
 	"\x04term\x18\x01 \x01(\v2\x10.vouch.VaultTermR\x04term\x12\x16\n" +
-	"\x06number\x18\x02 \x01(\x04R\x06number\"\xf7\x01\n" +
+	"\x06number\x18\x02 \x01(\x04R\x06number\"\x96\x02\n" +
 	"\vVaultObject\x12\x1f\n" +
 	"\x02id\x18\x01 \x01(\v2\x0f.vouch.ObjectIDR\x02id\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\rR\x04size\x12!\n" +
@@ -1444,7 +1798,25 @@ const file_vault_proto_rawDesc = "" +
 	"\fdead_folders\x18\x05 \x03(\x06R\vdeadFolders\x12\x18\n" +
 	"\aleaving\x18\x06 \x01(\bR\aleaving\x12\x18\n" +
 	"\adamaged\x18\a \x01(\bR\adamaged\x12\x1a\n" +
-	"\bunerased\x18\b \x01(\bR\bunerased\";\n" +
+	"\bunerased\x18\b \x01(\bR\bunerased\x12\x1d\n" +
+	"\n" +
+	"retired_ns\x18\t \x01(\x03R\tretiredNs\"\x98\x01\n" +
+	"\bPointRef\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x17\n" +
+	"\atime_ns\x18\x02 \x01(\x03R\x06timeNs\x12\x19\n" +
+	"\bstart_ns\x18\x03 \x01(\x03R\astartNs\x12\x14\n" +
+	"\x05index\x18\x04 \x01(\x04R\x05index\x12\x18\n" +
+	"\achanges\x18\x05 \x01(\x04R\achanges\x12\x14\n" +
+	"\x05lacks\x18\x06 \x01(\x04R\x05lacks\"\xc7\x01\n" +
+	"\vVaultPoints\x12\x1b\n" +
+	"\tnewest_ns\x18\x01 \x01(\x03R\bnewestNs\x12\x14\n" +
+	"\x05lacks\x18\x02 \x01(\x04R\x05lacks\x12\x1b\n" +
+	"\toldest_ns\x18\x03 \x01(\x03R\boldestNs\x12\x14\n" +
+	"\x05asked\x18\x04 \x01(\x04R\x05asked\x12\x1a\n" +
+	"\banswered\x18\x05 \x01(\x04R\banswered\x12\x17\n" +
+	"\adrop_ns\x18\x06 \x01(\x03R\x06dropNs\x12\x1d\n" +
+	"\n" +
+	"dropped_ns\x18\a \x01(\x03R\tdroppedNs\";\n" +
 	"\vVaultBlocks\x12\x12\n" +
 	"\x04keys\x18\x01 \x01(\fR\x04keys\x12\x18\n" +
 	"\alengths\x18\x02 \x03(\rR\alengths\"i\n" +
@@ -1452,18 +1824,19 @@ const file_vault_proto_rawDesc = "" +
 	"VaultEntry\x12*\n" +
 	"\x06blocks\x18\x01 \x01(\v2\x12.vouch.VaultBlocksR\x06blocks\x12\x17\n" +
 	"\atime_ns\x18\x02 \x01(\x03R\x06timeNs\x12\x16\n" +
-	"\x06unread\x18\x03 \x01(\bR\x06unread\"R\n" +
+	"\x06unread\x18\x03 \x01(\bR\x06unread\"h\n" +
 	"\tVaultWalk\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\fR\x05after\x12\x19\n" +
 	"\bsince_ns\x18\x02 \x01(\x03R\asinceNs\x12\x14\n" +
-	"\x05again\x18\x03 \x01(\bR\x05again\"\x87\x01\n" +
+	"\x05again\x18\x03 \x01(\bR\x05again\x12\x14\n" +
+	"\x05first\x18\x04 \x01(\bR\x05first\"\x87\x01\n" +
 	"\n" +
 	"VaultAudit\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x19\n" +
 	"\bread_all\x18\x02 \x01(\bR\areadAll\x12\x16\n" +
 	"\x06purged\x18\x03 \x03(\x06R\x06purged\x12\x14\n" +
 	"\x05after\x18\x04 \x01(\tR\x05after\x12\x18\n" +
-	"\aobjects\x18\x05 \x01(\x04R\aobjects\"\xce\x06\n" +
+	"\aobjects\x18\x05 \x01(\x04R\aobjects\"\x9d\t\n" +
 	"\n" +
 	"VaultState\x12\x14\n" +
 	"\x05vault\x18\x01 \x01(\fR\x05vault\x12\x14\n" +
@@ -1497,7 +1870,20 @@ const file_vault_proto_rawDesc = "" +
 	"\n" +
 	"audited_ns\x18\x1a \x01(\x03R\tauditedNs\x12#\n" +
 	"\rerasing_audit\x18\x1b \x01(\x04R\ferasingAudit\x12\x14\n" +
-	"\x05reign\x18\x1c \x01(\x06R\x05reign\"\x85\x04\n" +
+	"\x05reign\x18\x1c \x01(\x06R\x05reign\x12\x19\n" +
+	"\bclock_ns\x18\x1d \x01(\x03R\aclockNs\x12\x18\n" +
+	"\achanges\x18\x1e \x01(\x04R\achanges\x12'\n" +
+	"\x0fhurried_changes\x18\x1f \x01(\x04R\x0ehurriedChanges\x12\x1d\n" +
+	"\n" +
+	"changed_ns\x18  \x01(\x03R\tchangedNs\x12%\n" +
+	"\x05point\x18! \x01(\v2\x0f.vouch.PointRefR\x05point\x12\x1f\n" +
+	"\vunlisted_ns\x18\" \x01(\x03R\n" +
+	"unlistedNs\x12\x1d\n" +
+	"\n" +
+	"horizon_ns\x18# \x01(\x03R\thorizonNs\x12*\n" +
+	"\x06points\x18$ \x01(\v2\x12.vouch.VaultPointsR\x06points\x12\x1a\n" +
+	"\badopting\x18% \x01(\bR\badopting\x12!\n" +
+	"\fdamage_found\x18& \x01(\x04R\vdamageFound\"\xa8\x06\n" +
 	"\fVaultCommand\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
 	"\x05vault\x18\x02 \x01(\fR\x05vault\x12$\n" +
@@ -1511,12 +1897,23 @@ const file_vault_proto_rawDesc = "" +
 	"\verase_again\x18\t \x01(\x06R\n" +
 	"eraseAgain\x12\x14\n" +
 	"\x05begin\x18\n" +
-	" \x01(\fR\x05begin\x12*\n" +
+	" \x01(\fR\x05begin\x12'\n" +
+	"\x06listed\x18\x10 \x01(\v2\x0f.vouch.PointRefR\x06listed\x12\x1d\n" +
+	"\n" +
+	"horizon_ns\x18\x11 \x01(\x03R\thorizonNs\x121\n" +
+	"\n" +
+	"ask_points\x18\x12 \x01(\v2\x12.vouch.VaultPointsR\taskPoints\x12(\n" +
+	"\x05adopt\x18\x13 \x03(\v2\x12.vouch.VaultUploadR\x05adopt\x12\x1d\n" +
+	"\aadopted\x18\x14 \x01(\tH\x01R\aadopted\x88\x01\x01\x12*\n" +
 	"\x06shelve\x18\v \x03(\v2\x12.vouch.VaultUploadR\x06shelve\x12$\n" +
 	"\x04pass\x18\f \x01(\v2\x10.vouch.VaultPassR\x04pass\x120\n" +
 	"\bfindings\x18\r \x01(\v2\x14.vouch.VaultFindingsR\bfindings\x12\x18\n" +
-	"\adeleted\x18\x0e \x01(\x04R\adeletedB\t\n" +
-	"\a_attach\"p\n" +
+	"\adeleted\x18\x0e \x01(\x04R\adeleted\x12%\n" +
+	"\x05point\x18\x15 \x01(\v2\x0f.vouch.PointRefR\x05point\x12*\n" +
+	"\x06points\x18\x16 \x01(\v2\x12.vouch.VaultPointsR\x06pointsB\t\n" +
+	"\a_attachB\n" +
+	"\n" +
+	"\b_adopted\"p\n" +
 	"\vVaultUpload\x12\x1f\n" +
 	"\x02id\x18\x01 \x01(\v2\x0f.vouch.ObjectIDR\x02id\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\rR\x04size\x12,\n" +
@@ -1549,13 +1946,17 @@ const file_vault_proto_rawDesc = "" +
 	"\bTO_EMPTY\x10\x05\x12\v\n" +
 	"\aRETIRED\x10\x06\x12\n" +
 	"\n" +
-	"\x06LOCATE\x10\a\"\xf2\x02\n" +
+	"\x06LOCATE\x10\a\"\xc9\x03\n" +
 	"\tVaultPage\x12'\n" +
 	"\x05state\x18\x01 \x01(\v2\x11.vouch.VaultStateR\x05state\x12\x15\n" +
 	"\x06now_ns\x18\x02 \x01(\x03R\x05nowNs\x12\x1b\n" +
 	"\toldest_ns\x18\x03 \x01(\x03R\boldestNs\x12*\n" +
 	"\x06blocks\x18\x04 \x01(\v2\x12.vouch.VaultBlocksR\x06blocks\x12$\n" +
-	"\x04pass\x18\x05 \x01(\v2\x10.vouch.VaultPassR\x04pass\x12,\n" +
+	"\x04pass\x18\x05 \x01(\v2\x10.vouch.VaultPassR\x04pass\x12\x18\n" +
+	"\adropped\x18\f \x01(\bR\adropped\x12\x1c\n" +
+	"\tdeletable\x18\r \x01(\bR\tdeletable\x12\x1d\n" +
+	"\n" +
+	"running_ns\x18\x0e \x01(\x03R\trunningNs\x12,\n" +
 	"\aobjects\x18\x06 \x03(\v2\x12.vouch.VaultObjectR\aobjects\x12\x1a\n" +
 	"\bretained\x18\a \x01(\bR\bretained\x12\x16\n" +
 	"\x06offset\x18\b \x01(\rR\x06offset\x12\x16\n" +
@@ -1580,59 +1981,68 @@ func file_vault_proto_rawDescGZIP() []byte {
 }
 
 var file_vault_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_vault_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_vault_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_vault_proto_goTypes = []any{
 	(VaultQuery_Kind)(0),  // 0: vouch.VaultQuery.Kind
 	(*VaultTerm)(nil),     // 1: vouch.VaultTerm
 	(*ObjectID)(nil),      // 2: vouch.ObjectID
 	(*VaultObject)(nil),   // 3: vouch.VaultObject
-	(*VaultBlocks)(nil),   // 4: vouch.VaultBlocks
-	(*VaultEntry)(nil),    // 5: vouch.VaultEntry
-	(*VaultWalk)(nil),     // 6: vouch.VaultWalk
-	(*VaultAudit)(nil),    // 7: vouch.VaultAudit
-	(*VaultState)(nil),    // 8: vouch.VaultState
-	(*VaultCommand)(nil),  // 9: vouch.VaultCommand
-	(*VaultUpload)(nil),   // 10: vouch.VaultUpload
-	(*VaultPass)(nil),     // 11: vouch.VaultPass
-	(*VaultFindings)(nil), // 12: vouch.VaultFindings
-	(*VaultQuery)(nil),    // 13: vouch.VaultQuery
-	(*VaultPage)(nil),     // 14: vouch.VaultPage
-	(*KeeperStatus)(nil),  // 15: vouch.KeeperStatus
-	(*HistoryMark)(nil),   // 16: vouch.HistoryMark
+	(*PointRef)(nil),      // 4: vouch.PointRef
+	(*VaultPoints)(nil),   // 5: vouch.VaultPoints
+	(*VaultBlocks)(nil),   // 6: vouch.VaultBlocks
+	(*VaultEntry)(nil),    // 7: vouch.VaultEntry
+	(*VaultWalk)(nil),     // 8: vouch.VaultWalk
+	(*VaultAudit)(nil),    // 9: vouch.VaultAudit
+	(*VaultState)(nil),    // 10: vouch.VaultState
+	(*VaultCommand)(nil),  // 11: vouch.VaultCommand
+	(*VaultUpload)(nil),   // 12: vouch.VaultUpload
+	(*VaultPass)(nil),     // 13: vouch.VaultPass
+	(*VaultFindings)(nil), // 14: vouch.VaultFindings
+	(*VaultQuery)(nil),    // 15: vouch.VaultQuery
+	(*VaultPage)(nil),     // 16: vouch.VaultPage
+	(*KeeperStatus)(nil),  // 17: vouch.KeeperStatus
+	(*HistoryMark)(nil),   // 18: vouch.HistoryMark
 }
 var file_vault_proto_depIdxs = []int32{
 	1,  // 0: vouch.ObjectID.term:type_name -> vouch.VaultTerm
 	2,  // 1: vouch.VaultObject.id:type_name -> vouch.ObjectID
-	4,  // 2: vouch.VaultEntry.blocks:type_name -> vouch.VaultBlocks
+	6,  // 2: vouch.VaultEntry.blocks:type_name -> vouch.VaultBlocks
 	1,  // 3: vouch.VaultState.term:type_name -> vouch.VaultTerm
-	6,  // 4: vouch.VaultState.walk:type_name -> vouch.VaultWalk
-	7,  // 5: vouch.VaultState.audit:type_name -> vouch.VaultAudit
-	7,  // 6: vouch.VaultState.next_audit:type_name -> vouch.VaultAudit
-	1,  // 7: vouch.VaultCommand.term:type_name -> vouch.VaultTerm
-	16, // 8: vouch.VaultCommand.seen:type_name -> vouch.HistoryMark
-	7,  // 9: vouch.VaultCommand.audit:type_name -> vouch.VaultAudit
-	2,  // 10: vouch.VaultCommand.damage:type_name -> vouch.ObjectID
-	10, // 11: vouch.VaultCommand.shelve:type_name -> vouch.VaultUpload
-	11, // 12: vouch.VaultCommand.pass:type_name -> vouch.VaultPass
-	12, // 13: vouch.VaultCommand.findings:type_name -> vouch.VaultFindings
-	2,  // 14: vouch.VaultUpload.id:type_name -> vouch.ObjectID
-	4,  // 15: vouch.VaultUpload.records:type_name -> vouch.VaultBlocks
-	2,  // 16: vouch.VaultPass.emptied:type_name -> vouch.ObjectID
-	4,  // 17: vouch.VaultPass.unread:type_name -> vouch.VaultBlocks
-	3,  // 18: vouch.VaultFindings.strays:type_name -> vouch.VaultObject
-	2,  // 19: vouch.VaultFindings.damaged:type_name -> vouch.ObjectID
-	2,  // 20: vouch.VaultFindings.unerased:type_name -> vouch.ObjectID
-	0,  // 21: vouch.VaultQuery.kind:type_name -> vouch.VaultQuery.Kind
-	8,  // 22: vouch.VaultPage.state:type_name -> vouch.VaultState
-	4,  // 23: vouch.VaultPage.blocks:type_name -> vouch.VaultBlocks
-	11, // 24: vouch.VaultPage.pass:type_name -> vouch.VaultPass
-	3,  // 25: vouch.VaultPage.objects:type_name -> vouch.VaultObject
-	16, // 26: vouch.VaultPage.mark:type_name -> vouch.HistoryMark
-	27, // [27:27] is the sub-list for method output_type
-	27, // [27:27] is the sub-list for method input_type
-	27, // [27:27] is the sub-list for extension type_name
-	27, // [27:27] is the sub-list for extension extendee
-	0,  // [0:27] is the sub-list for field type_name
+	8,  // 4: vouch.VaultState.walk:type_name -> vouch.VaultWalk
+	9,  // 5: vouch.VaultState.audit:type_name -> vouch.VaultAudit
+	9,  // 6: vouch.VaultState.next_audit:type_name -> vouch.VaultAudit
+	4,  // 7: vouch.VaultState.point:type_name -> vouch.PointRef
+	5,  // 8: vouch.VaultState.points:type_name -> vouch.VaultPoints
+	1,  // 9: vouch.VaultCommand.term:type_name -> vouch.VaultTerm
+	18, // 10: vouch.VaultCommand.seen:type_name -> vouch.HistoryMark
+	9,  // 11: vouch.VaultCommand.audit:type_name -> vouch.VaultAudit
+	2,  // 12: vouch.VaultCommand.damage:type_name -> vouch.ObjectID
+	4,  // 13: vouch.VaultCommand.listed:type_name -> vouch.PointRef
+	5,  // 14: vouch.VaultCommand.ask_points:type_name -> vouch.VaultPoints
+	12, // 15: vouch.VaultCommand.adopt:type_name -> vouch.VaultUpload
+	12, // 16: vouch.VaultCommand.shelve:type_name -> vouch.VaultUpload
+	13, // 17: vouch.VaultCommand.pass:type_name -> vouch.VaultPass
+	14, // 18: vouch.VaultCommand.findings:type_name -> vouch.VaultFindings
+	4,  // 19: vouch.VaultCommand.point:type_name -> vouch.PointRef
+	5,  // 20: vouch.VaultCommand.points:type_name -> vouch.VaultPoints
+	2,  // 21: vouch.VaultUpload.id:type_name -> vouch.ObjectID
+	6,  // 22: vouch.VaultUpload.records:type_name -> vouch.VaultBlocks
+	2,  // 23: vouch.VaultPass.emptied:type_name -> vouch.ObjectID
+	6,  // 24: vouch.VaultPass.unread:type_name -> vouch.VaultBlocks
+	3,  // 25: vouch.VaultFindings.strays:type_name -> vouch.VaultObject
+	2,  // 26: vouch.VaultFindings.damaged:type_name -> vouch.ObjectID
+	2,  // 27: vouch.VaultFindings.unerased:type_name -> vouch.ObjectID
+	0,  // 28: vouch.VaultQuery.kind:type_name -> vouch.VaultQuery.Kind
+	10, // 29: vouch.VaultPage.state:type_name -> vouch.VaultState
+	6,  // 30: vouch.VaultPage.blocks:type_name -> vouch.VaultBlocks
+	13, // 31: vouch.VaultPage.pass:type_name -> vouch.VaultPass
+	3,  // 32: vouch.VaultPage.objects:type_name -> vouch.VaultObject
+	18, // 33: vouch.VaultPage.mark:type_name -> vouch.HistoryMark
+	34, // [34:34] is the sub-list for method output_type
+	34, // [34:34] is the sub-list for method input_type
+	34, // [34:34] is the sub-list for extension type_name
+	34, // [34:34] is the sub-list for extension extendee
+	0,  // [0:34] is the sub-list for field type_name
 }
 
 func init() { file_vault_proto_init() }
@@ -1641,15 +2051,15 @@ func file_vault_proto_init() {
 		return
 	}
 	file_history_proto_init()
-	file_vault_proto_msgTypes[8].OneofWrappers = []any{}
 	file_vault_proto_msgTypes[10].OneofWrappers = []any{}
+	file_vault_proto_msgTypes[12].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_vault_proto_rawDesc), len(file_vault_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   15,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

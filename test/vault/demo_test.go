@@ -27,9 +27,8 @@ func TestADemoKeepsAVaultAndItsCopyKeepsAnother(t *testing.T) {
 	b.Dir = copied
 	b.Resume(0)
 	b.RunAdmin("purge", "shared/first", "--yes").OK()
-	b.RunAdmin("vault", "verify").OK()
+	b.RunAdmin("backups", "drop", "--before", "now").OK()
 	b.key = b.VaultKey
-	b.soon("the copy's vault is rid of it", func() bool { return !b.status().Unerased })
 	require.Empty(t, b.decrypted())
 	b.key = filepath.Join(original, filepath.Base(b.VaultKey))
 	require.Equal(t, []string{"in both"}, b.decrypted())

@@ -258,7 +258,10 @@ func TestDamagedObjectsAreReplacedOrNamed(t *testing.T) {
 	require.NoError(t, os.WriteFile(paths[0], raw, 0o600))
 	require.NoError(t, os.Truncate(paths[2], 1000))
 	require.NoError(t, os.Remove(paths[3]))
-	b.RunAdmin("vault", "verify").OK()
+	verified := b.RunAdmin("vault", "verify")
+	verified.OK()
+	require.Contains(t, verified.Stderr, "Replaced 4 objects")
+	b.RunAdmin("backups", "drop", "--before", "now").OK()
 
 	b.loseEveryBlock()
 	b.soon("the new objects heal the servers", func() bool { return b.RunAdmin("fsck").Code == 0 })
@@ -295,7 +298,10 @@ func TestAPurgeReachesTheVaultOrNamesIt(t *testing.T) {
 	require.Contains(t, collected.Stderr, place)
 
 	require.NoError(t, os.Rename(place+".away", place))
-	b.soon("gc no longer names it", func() bool { return !strings.Contains(b.RunAdmin("gc", "--json").OK(), "unerased") })
+	b.soon("the vault catches up", func() bool { return b.status().LagS == 0 })
+	require.Contains(t, b.RunAdmin("gc", "--json").OK(), "unerased", "its restore points need it")
+	b.RunAdmin("backups", "drop", "--before", "now").OK()
+	require.NotContains(t, b.RunAdmin("gc", "--json").OK(), "unerased")
 	require.Equal(t, []string{ballast}, b.decrypted())
 }
 

@@ -91,6 +91,9 @@ func (c *Client) probe(ctx context.Context, folder uint64, hashes []wire.Hash, h
 	}
 	for some := range slices.Chunk(hashes, atOnce) {
 		absent, err := c.probeRound(ctx, folder, some, how)
+		if err == nil && !how.likelyNew && !how.keep && c.recallAll(ctx, folder, absent) {
+			absent, err = c.probeRound(ctx, folder, absent, how)
+		}
 		if err != nil {
 			return nil, err
 		}

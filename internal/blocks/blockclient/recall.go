@@ -4,6 +4,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
 
 	"vouch/internal/blocks/placement"
 	"vouch/internal/rpc"
@@ -52,4 +55,22 @@ func (c *Client) recall(ctx context.Context, key wire.BlockKey, homes int) (Bloc
 		}
 	}
 	return Block{}, fmt.Errorf("block %s: %w", key.Hash, verdict)
+}
+
+// recallAll reports whether it has brought any back. It stops at the first that it cannot.
+func (c *Client) recallAll(ctx context.Context, folder uint64, hashes []wire.Hash) bool {
+	var some atomic.Bool
+	recalls, going := errgroup.WithContext(ctx)
+	recalls.SetLimit(spreadsAtOnce)
+	for i := 0; i < len(hashes) && going.Err() == nil; i++ {
+		recalls.Go(func() error {
+			_, err := c.Recall(ctx, wire.BlockKey{Folder: folder, Hash: hashes[i]})
+			if err == nil {
+				some.Store(true)
+			}
+			return err
+		})
+	}
+	_ = recalls.Wait() // The rest are missing.
+	return some.Load()
 }

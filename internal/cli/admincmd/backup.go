@@ -20,7 +20,8 @@ import (
 func backupCommands() []*cobra.Command {
 	return []*cobra.Command{
 		backupCommand(),
-		group("backups", "List, verify and drop backups, with no cluster", listBackupsCommand(), verifyBackupsCommand(), dropBackupsCommand()),
+		group("backups", "List, verify and drop backups, or the vault's restore points",
+			orPoints(listBackupsCommand(), listPoints), orPoints(verifyBackupsCommand(), verifyPoints), orPoints(dropBackupsCommand(), dropPoints)),
 		restoreCommand(),
 		decisionsCommand(),
 	}
@@ -42,14 +43,18 @@ func rowOf(m *backup.Manifest) backupRow {
 
 func backupCommand() *cobra.Command {
 	cmd := &cobra.Command{
-		Use:   "backup DIR",
-		Short: "Add a backup of the running cluster to DIR",
+		Use:   "backup [DIR]",
+		Short: "Add a backup of the running cluster to DIR, or a restore point to its vault",
 		Long: "Copy to DIR whatever it lacks of the cluster's metadata and retained blocks. If it is interrupted, run it again.\n" +
+			"With no DIR, wait until the vault has a restore point with all that is acknowledged.\n" +
 			"A restore also needs authority.pem, from a metadata server's settings directory. Keep a copy of that elsewhere.",
-		Args: cobra.ExactArgs(1),
+		Args: cobra.MaximumNArgs(1),
 	}
 	asJSON := cliutil.JSONFlag(cmd)
 	return long(cmd, func(ctx context.Context, admin *cluster.Admin, args []string) error {
+		if len(args) == 0 {
+			return awaitPoint(ctx, cmd, admin, *asJSON)
+		}
 		archive, err := backup.Create(args[0])
 		if err != nil {
 			return err
@@ -209,7 +214,11 @@ func showProgress(cmd *cobra.Command, done string) (_ *backup.Progress, stop fun
 	ctx, stop := context.WithCancel(cmd.Context())
 	go func() {
 		for clock.Sleep(ctx, 5*time.Second) {
-			cmd.PrintErrf("%s %d blocks so far\n", done, progress.Blocks.Load())
+			if keys, blocks := progress.Keys.Load(), progress.Blocks.Load(); keys > 0 && blocks == 0 {
+				cmd.PrintErrf("%s %d keys of metadata so far\n", done, keys)
+			} else {
+				cmd.PrintErrf("%s %d blocks so far\n", done, blocks)
+			}
 		}
 	}()
 	return progress, stop

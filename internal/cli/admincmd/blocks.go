@@ -37,9 +37,9 @@ func gcCommand() *cobra.Command {
 		if warnUnreachable(cmd, report.Unreachable); len(report.Unerased) > 0 {
 			cmd.PrintErrf("A purged file's bytes may remain on %s. Run gc again once each is back, and upgraded.\n", strings.Join(report.Unerased, ", "))
 		}
-		if place := admin.AwaitVaultErasure(ctx); place != "" {
+		if place := admin.UnerasedVault(ctx); place != "" {
 			report.Unerased = append(report.Unerased, "vault")
-			cmd.PrintErrf("A purged file's bytes may remain in the vault at %s. Its keepers go on erasing them: see 'vouch admin vault status'.\n", cliutil.Text(place))
+			cmd.PrintErrf("A purged file's bytes may remain in the vault at %s, for a week. To end that now: vouch admin backups drop --before now\n", cliutil.Text(place))
 		}
 		if *asJSON {
 			return cliutil.PrintJSON(cmd.OutOrStdout(), report)

@@ -46,9 +46,13 @@ func clearDecisionsCommand() *cobra.Command {
 }
 
 // tellOrdersSince lets a mistake be left out before a restore repeats it. 'restore load' reports a copy that cannot be read.
-func tellOrdersSince(cmd *cobra.Command, dir string, archive *backup.Archive, m *backup.Manifest) {
+func tellOrdersSince(cmd *cobra.Command, dir string, source backup.Source) {
+	m, logged := source.About(), map[string]bool{}
 	all, _ := decisions.Copy{Home: dir, Cluster: m.Cluster}.Read()
-	logged := archive.Orders(cmd.Context(), m)
+	own, _ := backup.Decisions(cmd.Context(), source)
+	for _, d := range own {
+		logged[string(d.Order.GetId())] = true
+	}
 	for _, o := range decisions.Orders(all) {
 		if !o.IsWaived() && (o.TimeNs >= m.Began.UnixNano() || !logged[string(o.Id)]) {
 			cmd.PrintErrf("That will repeat %s. If it was a mistake, add --except %s\n", cliutil.Text(o.About()), o.Name())

@@ -74,7 +74,7 @@ func describePurge(done cluster.Purged) string {
 	fmt.Fprintln(&text, "Backups from before now may still have it. A restore purges it again.")
 	list("Backups have been made to:", done.Backups)
 	if done.Vault != "" {
-		fmt.Fprintf(&text, "The vault at %s is being rid of it, and gc says if any is left. A store that keeps deleted versions keeps it until they expire.\n", cliutil.Text(done.Vault))
+		fmt.Fprintf(&text, "The vault at %s keeps it for a week, for its restore points. To end that now: vouch admin backups drop --before now\n", cliutil.Text(done.Vault))
 	}
 	return text.String()
 }

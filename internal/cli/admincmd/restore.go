@@ -17,14 +17,16 @@ import (
 )
 
 func restoreCommand() *cobra.Command {
-	cmd := group("restore", "Make a new cluster from a backup", restoreInitCommand(), restoreLoadCommand(), restoreOpenCommand())
+	cmd := group("restore", "Make a new cluster from a backup or a vault", restoreInitCommand(), restoreLoadCommand(), restoreOpenCommand())
 	cmd.Long = `Make a new cluster from a backup, on empty machines. Each step says what to do next.
 
   1. vouch admin restore init BACKUPS plan.toml cluster --authority DIR
   2. Copy each directory in cluster to its machine, and start the server.
   3. vouch admin restore load BACKUPS --admin cluster/admin
   4. vouch admin restore open cluster --admin cluster/admin --revoked NAME,...
-  5. Copy each gateway's directory to its machine, and start it.`
+  5. Copy each gateway's directory to its machine, and start it.
+
+From a vault, BACKUPS is its place, and the first step also takes --key.`
 	return cmd
 }
 
@@ -38,6 +40,7 @@ func restoreInitCommand() *cobra.Command {
 	keys := cmd.Flags().String("authority", "", "the `directory` that holds the lost cluster's authority.pem")
 	number := cmd.Flags().Int("backup", 0, "the backup's `number` (default: the newest)")
 	takeDisks := cmd.Flags().Bool("take-disks", false, "let block servers take over the old cluster's data directories, and delete there what the backup does not name")
+	fromVault := pointRestoreFlags(cmd)
 	cobra.CheckErr(cmd.MarkFlagRequired("authority"))
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		var plan cluster.Plan
@@ -50,6 +53,12 @@ func restoreInitCommand() *cobra.Command {
 		authority, err := identity.LoadAuthority(*keys)
 		if err != nil {
 			return err
+		}
+		if how, err := fromVault(args[0]); err != nil {
+			return err
+		} else if how != nil {
+			how.TakeDisks = *takeDisks
+			return initPointRestore(cmd, args[2], plan, *how, authority)
 		}
 		archive, err := backup.Open(args[0])
 		if err != nil {
@@ -65,7 +74,7 @@ func restoreInitCommand() *cobra.Command {
 		}
 		cmd.PrintErrf("Set up %s for backup %d, of %s. Start its metadata and block servers, and then run:\n  vouch admin restore load %s --admin %s\n",
 			args[2], m.Number, m.Began.Format(time.RFC3339), args[0], filepath.Join(args[2], cluster.AdminName))
-		tellOrdersSince(cmd, args[0], archive, m)
+		tellOrdersSince(cmd, args[0], archive.Source(m))
 		return nil
 	}
 	return cmd
@@ -76,14 +85,21 @@ func restoreLoadCommand() *cobra.Command {
 	cmd.Long = "Copy the backup into the new servers, and repeat what administrators decided after it. If it is interrupted, run it again."
 	except := exceptFlag(cmd)
 	return connected(cmd, func(ctx context.Context, admin *cluster.Admin, args []string) error {
+		if admin.RestoresPoint() {
+			return loadPoint(ctx, cmd, admin, args[0], *except)
+		}
 		archive, err := backup.Open(args[0])
 		if err != nil {
 			return err
 		}
 		defer archive.Close()
+		source, err := admin.RestoredBackup(archive)
+		if err != nil {
+			return err
+		}
 		progress, stop := showProgress(cmd, "Loaded")
 		defer stop()
-		lacking, err := admin.LoadRestore(ctx, archive, progress, teller(cmd), func() error { return admin.Repeat(ctx, args, *except, teller(cmd)) })
+		lacking, err := admin.LoadRestore(ctx, source, progress, teller(cmd), func() error { return admin.Repeat(ctx, args, *except, teller(cmd)) })
 		if err != nil {
 			return err
 		}

@@ -82,13 +82,13 @@ func initVaultCommand() *cobra.Command {
 
 func vaultStatusCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "status", Short: "Show how far behind the vault is; exit 1 if anything is wrong", Args: cobra.NoArgs}
-	wait := cmd.Flags().Bool("wait", false, "first wait until it has every block that is acknowledged")
+	wait := cmd.Flags().Bool("wait", false, "first wait until it has all that is acknowledged")
 	asJSON := cliutil.JSONFlag(cmd)
 	return long(cmd, func(ctx context.Context, admin *cluster.Admin, _ []string) error {
 		admin.Meta.GiveUpAfter(answerTimeout)
 		if *wait {
 			defer showVault(cmd, admin, "Uploading")()
-			if err := admin.FlushVault(ctx); err != nil {
+			if _, err := admin.FlushVault(ctx); err != nil {
 				return err
 			}
 		}
@@ -103,19 +103,33 @@ func verifyVaultCommand() *cobra.Command {
 			"The store may charge for all that is read. Each day they list the objects anyway, and read one in a thousand.",
 		Args: cobra.NoArgs,
 	}
-	asJSON := cliutil.JSONFlag(cmd)
-	return long(cmd, func(ctx context.Context, admin *cluster.Admin, _ []string) error {
+	cliutil.JSONFlag(cmd)
+	return long(cmd, verifyVault(cmd))
+}
+
+func verifyVault(cmd *cobra.Command) action {
+	return func(ctx context.Context, admin *cluster.Admin, _ []string) error {
 		admin.Meta.GiveUpAfter(answerTimeout)
 		defer showVault(cmd, admin, "Verifying")()
+		before, err := admin.VaultStatus(ctx)
+		if err != nil {
+			return err
+		}
 		damaged, err := admin.VerifyVault(ctx)
 		if err != nil {
 			return err
 		}
+		if after, err := admin.VaultStatus(ctx); err != nil {
+			return err
+		} else if after.ReplacedObjects > before.ReplacedObjects {
+			cmd.PrintErrf("Replaced %d objects that were damaged or missing.\n", after.ReplacedObjects-before.ReplacedObjects)
+		}
 		for _, name := range damaged {
 			cmd.PrintErrln("Damaged, and no server has some of its blocks:", name)
 		}
-		return reportVault(ctx, cmd, admin, *asJSON, true)
-	})
+		asJSON, _ := cmd.Flags().GetBool("json") // The command has that flag.
+		return reportVault(ctx, cmd, admin, asJSON, true)
+	}
 }
 
 // reportVault fails on any alarm. If the vault is meant to be whole, it does not wait for the alarm about unread blocks.
@@ -129,8 +143,11 @@ func reportVault(ctx context.Context, cmd *cobra.Command, admin *cluster.Admin, 
 	} else {
 		_, err = fmt.Fprintf(cmd.OutOrStdout(), "%s: %s.\nLast audited %s.\n", cliutil.Text(v.Place), describeVault(v), v.Audited.Local().Format(time.RFC3339))
 	}
+	if !asJSON && !v.NewestPoint.IsZero() {
+		fmt.Fprintf(cmd.OutOrStdout(), "Restore points go from %s to %s.\n", v.OldestPoint.Local().Format(time.RFC3339), v.NewestPoint.Local().Format(time.RFC3339))
+	}
 	if v.Unerased {
-		cmd.PrintErrln("It may still have a purged file's bytes.")
+		cmd.PrintErrln("It may still have a purged file's bytes, until earlier restore points are dropped: see 'vouch admin backups drop --help'.")
 	}
 	wrong := convert(v.Problems, errors.New)
 	if alarms := v.Alarms(); len(alarms) > 0 {
@@ -146,7 +163,7 @@ func describeVault(v *health.Vault) string {
 	text := fmt.Sprintf("%s in %s objects", humanize.IBytes(v.Bytes), humanize.Comma(int64(v.Objects)))
 	switch {
 	case v.LagS == 0:
-		return text + ", with every block"
+		return text + ", and current"
 	case v.Searching > 0:
 		return text + fmt.Sprintf(", %.0f s behind, with %d shards still to upload earlier blocks", v.LagS, v.Searching)
 	}

@@ -4,6 +4,7 @@ package simulation
 
 import (
 	"encoding/json"
+	"flag"
 	"fmt"
 	"os"
 	"os/exec"
@@ -34,17 +35,36 @@ func TestRemovingADefenceBreaksAPromise(t *testing.T) {
 }
 
 func TestRemovingADefenceOfTheVaultBreaksAPromise(t *testing.T) {
-	removeEach(t, "TheVaultKeeps", 20, 3000, []defence{
+	removeEach(t, "TheVaultKeeps", 20, 1000, []defence{
 		{"a command counts only in its term", "meta/catalog/apply.go", "case !command.Term.EqualVT(s.Term) || ", "case "},
+		{"a record that is dead at once is erased too", "meta/catalog/apply.go", "o.DeadFolders = with(o.DeadFolders, key.Folder)", ""},
+		{"an erasure waits for the deletions", "meta/catalog/apply.go", "s.EraseThrough = s.Retired", ""},
+		{"an unread block is queued again", "vault/keeper/upload.go", "pass.Unread.Add(key, length)", "_, _ = key, length"},
+		{"an object's number is never used again", "vault/keeper/upload.go", "k.objects += uint64(len(objects))", "defer func() { if advanced { k.objects += uint64(len(objects)) } }()"},
+		{"an object outlasts the points that need it", "meta/catalog/query.go", "o.RetiredNs <= c.State.HorizonNs && ", ""},
+		{"the horizon is written", "vault/keeper/chief.go", "k.store().SetHorizon(ctx, oldest)", "error(nil)"},
+		{"a point has its last uploads", "vault/keeper/upload.go", "command.Shelve, upload); k.cut != nil", "command.Shelve, upload); false"},
+		{"a point has no block that was dropped first", "vault/keeper/upload.go", "page.Dropped", "false"},
+		{"a leader knows what it has forgotten", "meta/changes/changes.go", "through, !known", "through, !known && false"},
+		{"changes follow one history", "meta/changes/changes.go", "err != nil || !has {", "err != nil || !has && false {"},
+		{"a recall looks again after storing", "vault/keeper/recall.go", "err != nil || !at.Retained {", "err != nil {"},
+	})
+}
+
+var rare = flag.Bool("rare", false, "also remove the defences that take hundreds of seeds to miss")
+
+// Package keeper stages these races directly.
+func TestRemovingARarelyNeededDefenceBreaksAPromise(t *testing.T) {
+	if !*rare {
+		t.Skip("needs -rare")
+	}
+	removeEach(t, "TheVaultKeeps", 100, 3000, []defence{
 		{"a command counts once", "meta/catalog/apply.go", " || command.Serial <= s.Serial:", ":"},
 		{"a command counts only in its history", "meta/catalog/apply.go", "slices.ContainsFunc(command.Seen, c.lacks)", "false"},
 		{"an audit begins with a term", "meta/catalog/catalog.go", "next.Number\n", "next.Number\nif c.State.Audit == nil { c.State.Audit, c.State.NextAudit = next, nil }\n"},
-		{"a record that is dead at once is erased too", "meta/catalog/apply.go", "o.DeadFolders = with(o.DeadFolders, key.Folder)", ""},
-		{"an erasure waits for the deletions", "meta/catalog/apply.go", "s.EraseThrough = s.Retired", ""},
 		{"damage during a walk repeats it", "meta/catalog/apply.go", "c.State.Walk.Again = true", ""},
-		{"an unread block is queued again", "vault/keeper/upload.go", "pass.Unread.Add(key, length)", "_, _ = key, length"},
-		{"an object's number is never used again", "vault/keeper/upload.go", "k.objects += uint64(len(objects))", "defer func() { if advanced { k.objects += uint64(len(objects)) } }()"},
-		{"a recall looks again after storing", "vault/keeper/recall.go", "err != nil || !at.Retained {", "err != nil {"},
+		{"the owner is checked after the horizon", "vault/keeper/chief.go", "err := k.check(ctx); err != nil { // After", "err := error(nil); err != nil { // After"},
+		{"a restore checks the horizon", "vault/points/restore.go", "err == nil && p.ID().before(earliest)", "false && p.ID().before(earliest)"},
 		{"a block that has moved is not lost", "vault/keeper/recall.go", " && len(at.Objects) > 0 && at.Objects[0].Id.EqualVT(id)", " && len(at.Objects) > 0"},
 	})
 }

@@ -17,6 +17,7 @@ import (
 
 	"vouch/internal/blocks/blockclient"
 	"vouch/internal/blocks/pack"
+	"vouch/internal/meta/changes"
 	"vouch/internal/meta/folder"
 	"vouch/internal/meta/formats"
 	"vouch/internal/meta/history"
@@ -47,9 +48,23 @@ func (s shardCopy) clone() shardCopy {
 	return s
 }
 
+// site is one cluster: a shard and a control group. Each restore adds one, and the old ones run on.
+type site struct {
+	*vaultWorld
+	shardCopy
+	owner   uint64
+	control *kv.Memory
+	decided uint64          // The control group's index.
+	logs    [2]*changes.Log // By group.
+	rivals  int
+	files   []uint64
+}
+
 type vaultWorld struct {
 	*scheduler
-	shardCopy
+	sites   []*site
+	states  map[[2]uint64]shardCopy // Each that a group has had, by its mark.
+	owners  uint64                  // The last to have begun its claim.
 	t       *testing.T
 	ctx     context.Context
 	key     *vault.Key
@@ -66,7 +81,7 @@ type vaultWorld struct {
 	held                map[string][]wire.BlockKey
 	wentBack, flickered bool
 	changed             bool
-	seen                struct{ shelved, fenced, deleted, purges, erased, recalled, spoilt int }
+	seen                struct{ shelved, fenced, deleted, purges, erased, recalled, spoilt, points, restores, gaps int }
 }
 
 func (w *vaultWorld) must(err error) { require.NoError(w.t, err) }
@@ -80,22 +95,24 @@ func (w *vaultWorld) time() int64 {
 	return w.now().Add(time.Duration(w.step)*9*stepTime + time.Duration(w.days)*24*time.Hour).UnixNano()
 }
 
-func (w *vaultWorld) apply(command *wire.ShardCommand) *folder.Result {
+func (w *site) apply(command *wire.ShardCommand) *folder.Result {
 	command = command.CloneVT()
-	command.Format, command.TimeNs, command.Reign = formats.Shard, w.time(), w.reign
+	command.Format, command.TimeNs, command.RunningNs, command.Reign = formats.Shard, w.time(), w.time(), w.reign
 	w.index, w.changed = w.index+1, true
-	history.Note(w.keys, w.reign, w.index)
-	for {
-		result, err := folder.Apply(w.keys, command)
+	for tx := (&changes.Tx{Tx: w.keys}); ; {
+		history.Note(tx, w.reign, w.index)
+		result, err := folder.Apply(tx, command)
 		if err != nil {
 			w.breaks("%v", err)
 		} else if !result.More {
+			w.logs[shardID].Add(w.index, tx)
+			w.logs[shardID].Forget(result.State.Vault.GetPoint().GetIndex())
 			return result
 		}
 	}
 }
 
-func (w *vaultWorld) query(q *wire.VaultQuery) *wire.VaultPage {
+func (w *site) query(q *wire.VaultQuery) *wire.VaultPage {
 	page, err := folder.QueryVault(w.keys, q)
 	if err != nil {
 		w.breaks("%v", err)
@@ -104,25 +121,25 @@ func (w *vaultWorld) query(q *wire.VaultQuery) *wire.VaultPage {
 	return page
 }
 
-func (w *vaultWorld) state() *wire.VaultState { return w.query(&wire.VaultQuery{}).State }
+func (w *site) state() *wire.VaultState { return w.query(&wire.VaultQuery{}).State }
 
-func (w *vaultWorld) locate(key wire.BlockKey) *wire.VaultPage {
+func (w *site) locate(key wire.BlockKey) *wire.VaultPage {
 	return w.query(&wire.VaultQuery{Kind: wire.VaultQuery_LOCATE, Keys: key.Append(nil)})
 }
 
-func (w *vaultWorld) retained() []wire.BlockKey {
+func (w *site) retained() []wire.BlockKey {
 	page, err := folder.Retained(w.keys, wire.BlockKey{})
 	w.must(err)
 	return wire.SplitKeys(page.Keys)
 }
 
-func (w *vaultWorld) QueryVault(_ context.Context, q *wire.VaultQuery) (*wire.VaultPage, error) {
+func (w *site) QueryVault(_ context.Context, q *wire.VaultQuery) (*wire.VaultPage, error) {
 	q = q.CloneVT()
 	return call(w.scheduler, func() (*wire.VaultPage, error) { return w.query(q), nil })
 }
 
 // ChangeVault sometimes delivers a second copy, much later, as a client that retries does.
-func (w *vaultWorld) ChangeVault(_ context.Context, command *wire.VaultCommand) (*wire.VaultState, error) {
+func (w *site) ChangeVault(_ context.Context, command *wire.VaultCommand) (*wire.VaultState, error) {
 	command = command.CloneVT()
 	serve := func() *wire.VaultState {
 		state := w.apply(&wire.ShardCommand{Vault: command}).State.Vault
@@ -138,7 +155,7 @@ func (w *vaultWorld) ChangeVault(_ context.Context, command *wire.VaultCommand) 
 	return call(w.scheduler, func() (*wire.VaultState, error) { return serve(), nil })
 }
 
-func (w *vaultWorld) GetBlock(_ context.Context, folder uint64, hash wire.Hash) (blockclient.Block, error) {
+func (w *site) GetBlock(_ context.Context, folder uint64, hash wire.Hash) (blockclient.Block, error) {
 	key := wire.BlockKey{Folder: folder, Hash: hash}
 	return call(w.scheduler, func() (blockclient.Block, error) {
 		if w.lost[key] || !w.locate(key).Retained && w.oneIn(2) {
@@ -158,11 +175,13 @@ func (n bucketNetwork) Put(_ context.Context, name string, data []byte) error {
 	_, err := call(n.scheduler, func() (any, error) {
 		if n.away {
 			return nil, errAway
-		} else if _, used := n.landed[name]; used {
+		} else if _, used := n.landed[name]; used && !strings.HasPrefix(name, "horizons/") {
 			n.breaks("the name %s is used twice", name)
 		}
 		n.landed[name], n.changed = n.step, true
-		n.must(n.bucket.Put(n.ctx, name, data))
+		if n.must(n.bucket.Put(n.ctx, name, data)); !strings.HasPrefix(name, "blocks/") {
+			return nil, nil
+		}
 		n.must(n.vault.Read(n.ctx, shardID, wire.ParseObjectID(strings.TrimPrefix(name, "blocks/1/")), uint32(len(data)), func(key wire.BlockKey, _ []byte) {
 			n.held[name] = append(n.held[name], key)
 		}))
@@ -201,17 +220,17 @@ func (n bucketNetwork) Delete(_ context.Context, name string) error {
 	return err
 }
 
-func (w *vaultWorld) config() keeper.Config {
+func (w *site) config() keeper.Config {
 	v, err := vault.Open(w.key)
 	w.must(err)
-	v.Bucket = bucketNetwork{w}
-	return keeper.Config{Vault: v, Owner: func() vault.Owner { return vault.Owner{} }, Shards: w, Blocks: w, Page: uint32(2 + w.random.IntN(8))}
+	v.Bucket = bucketNetwork{w.vaultWorld}
+	return keeper.Config{Vault: v, Owner: func() vault.Owner { return vault.Owner{Restore: w.owner} }, Shards: w, Blocks: w, Page: uint32(2 + w.random.IntN(16)), PageBytes: 600 << w.random.IntN(6)}
 }
 
 // keep runs a keeper. All but the first only think now and then that the shard is theirs.
-func (w *vaultWorld) keep(n int) {
-	w.spawn(fmt.Sprint("keeper", n), func() {
-		for k := (&keeper.Keeper{Config: w.config(), Shard: shardID}); n == 0 || w.stormy; {
+func (w *site) keep(n int) {
+	w.spawn(fmt.Sprint("keeper", w.owner, n), func() {
+		for k := (&keeper.Keeper{Config: w.config(), Shard: shardID}); n == 0 && w.owns() || w.stormy; {
 			more, err := k.Step(w.ctx)
 			if errors.Is(err, keeper.ErrFenced) {
 				w.seen.fenced++
@@ -226,7 +245,7 @@ func (w *vaultWorld) keep(n int) {
 }
 
 // save writes a file. Familiar blocks keep being dropped and saved again. A file's own go only with it.
-func (w *vaultWorld) save(file uint64) {
+func (w *site) save(file uint64) {
 	id := wire.FolderID(shardID, uint32(1+file%2))
 	op := &wire.Op{Id: binary.BigEndian.AppendUint64(make([]byte, 8), w.random.Uint64()), File: file, Place: &wire.Place{Directory: wire.RootDirectory, Name: fmt.Append(nil, file)}}
 	if head := w.heads[file]; head != nil {
@@ -246,7 +265,7 @@ func (w *vaultWorld) save(file uint64) {
 	}
 }
 
-func (w *vaultWorld) purge(file uint64) {
+func (w *site) purge(file uint64) {
 	w.apply(&wire.ShardCommand{Purge: &wire.PurgeCommand{Folder: wire.FolderID(shardID, uint32(1+file%2)), Purge: &wire.Purge{File: file}}})
 	for _, key := range w.had[file] {
 		w.purged[key] = w.step
@@ -256,7 +275,10 @@ func (w *vaultWorld) purge(file uint64) {
 }
 
 // recall reads a block as if the servers had lost it. Meanwhile a purge may come, and a collection that finds no copy to erase.
-func (w *vaultWorld) recall(key wire.BlockKey) {
+func (w *site) recall(key wire.BlockKey) {
+	if key.Folder == 0 {
+		return
+	}
 	usage := func() *wire.Usage {
 		reply, err := folder.Usage(w.keys, &wire.UsageRequest{Folders: []uint64{key.Folder}})
 		w.must(err)
@@ -275,7 +297,7 @@ func (w *vaultWorld) recall(key wire.BlockKey) {
 	switch {
 	case err == nil && string(block.Data) != string(w.content[key]):
 		w.breaks("a recall gave the wrong bytes")
-	case reign != w.reign:
+	case reign != w.reign || !w.owns():
 	case err == nil && purgesAtStore != 0 && usage().Purges == purgesAtStore:
 		w.breaks("a recall has put a purged block back on a server, and no collection is due")
 	case err == nil:
@@ -292,13 +314,11 @@ func (w *vaultWorld) objects() []bucket.Object {
 }
 
 func (w *vaultWorld) spoil() {
-	listed := w.objects()
-	if len(listed) == 0 {
+	listed, err := w.bucket.List(w.ctx, []string{"blocks", "blocks", "meta", "points"}[w.random.IntN(4)], "", 1<<20)
+	if w.must(err); len(listed) == 0 {
 		return
 	}
-	pick := func() string {
-		return vault.ObjectName(shardID, wire.ParseObjectID(listed[w.random.IntN(len(listed))].Name))
-	}
+	pick := func() string { return listed[len(listed)-1-w.random.IntN(len(listed))/(1+w.random.IntN(4))].Name }
 	name := pick()
 	w.spoilt[name] = true
 	w.seen.spoilt++
@@ -320,6 +340,13 @@ func (w *vaultWorld) checkSafety() {
 		return
 	}
 	w.changed = false
+	w.sites[len(w.sites)-1].checkOwn()
+}
+
+func (w *site) checkOwn() {
+	if !w.owns() {
+		return
+	}
 	for _, key := range w.retained() {
 		for _, o := range w.locate(key).Objects {
 			name := vault.ObjectName(shardID, o.Id)
@@ -334,7 +361,7 @@ func (w *vaultWorld) checkSafety() {
 }
 
 // checkErased may excuse a stray that landed after the purge, which only the next audit can find.
-func (w *vaultWorld) checkErased(butStrays bool) {
+func (w *site) checkErased(butStrays bool) {
 	w.seen.erased++
 	rows := w.query(&wire.VaultQuery{Kind: wire.VaultQuery_OBJECTS}).Objects
 	for _, found := range w.objects() {
@@ -348,69 +375,99 @@ func (w *vaultWorld) checkErased(butStrays bool) {
 	}
 }
 
-func (w *vaultWorld) storm(goesBack, spoils bool) {
+func (w *vaultWorld) storm(goesBack, spoils, restores bool) {
 	w.stormy, w.mildness = true, []int{0, 3, 10}[w.random.IntN(3)]
-	files, earlier := []uint64{10, 11, 12, 13, 14, 15}, w.clone()
-	rivals := w.random.IntN(3)
-	for n := range 1 + rivals {
-		w.keep(n)
-	}
-	for next := uint64(100); w.step < vaultStormSteps; w.tick(w.checkSafety) {
-		switch i := w.random.IntN(len(files)); {
-		case w.oneIn(60):
-			w.save(files[i])
-		case w.oneIn(400):
-			folder := wire.FolderID(shardID, uint32(1+i%2))
-			w.apply(&wire.ShardCommand{Usage: &wire.UsageCommand{Folder: folder, DropThrough: 1 << 60}})
-		case w.oneIn(1500):
-			w.purge(files[i])
-			files[i], next = next, next+1
-		case w.oneIn(100):
-			if retained := w.retained(); len(retained) > 0 {
-				key := retained[w.random.IntN(len(retained))]
-				w.spawn("reader", func() { w.recall(key) })
-			}
-		case w.oneIn(1400):
-			if retained := w.retained(); len(retained) > 0 {
-				w.lost[retained[w.random.IntN(len(retained))]] = true
-			}
-		case w.oneIn(1300):
-			w.kill(func(owner string) bool { return owner == fmt.Sprint("keeper", i%(1+rivals)) })
-			w.keep(i % (1 + rivals))
+	w.sites[0].begin()
+	earlier := w.sites[0].clone()
+	for ; w.step < vaultStormSteps; w.tick(w.checkSafety) {
+		s := w.sites[w.random.IntN(len(w.sites))]
+		switch s.live(); {
 		case w.oneIn(4000):
-			w.days++
-		case w.away && w.oneIn(100), w.oneIn(3500):
+			w.days += 4
+		case w.away && w.oneIn(100), w.oneIn(5000):
 			w.away, w.flickered = !w.away, true
+		case w.oneIn(150):
+			w.checkSomePoint()
 		case spoils && w.oneIn(800):
 			w.spoil()
-		case goesBack && w.oneIn(150):
-			earlier = w.clone()
-		case goesBack && w.oneIn(700):
-			w.shardCopy, w.wentBack = earlier.clone(), true
-			w.reign = w.random.Uint64()
+		case restores && w.oneIn(2500):
+			w.spawn("administrator", w.restore)
+		case goesBack && w.oneIn(100):
+			earlier = s.clone()
+		case goesBack && w.oneIn(500):
+			s.shardCopy, w.wentBack = earlier.clone(), true
+			s.reopen()
+			for range w.random.IntN(8) {
+				s.save(s.files[0])
+			}
 		}
 	}
 	w.stormy, w.away = false, false
 	clear(w.lost) // Devices supply them.
 }
 
+func (w *site) begin() {
+	w.rivals, w.files = w.random.IntN(3), slices.Sorted(maps.Keys(w.heads))
+	for len(w.files) < 6 {
+		w.files = append(w.files, w.random.Uint64()|16)
+	}
+	for n := range 1 + w.rivals {
+		w.keep(n)
+	}
+}
+
+// live is one step of a cluster's life.
+func (w *site) live() {
+	some := func() (key wire.BlockKey) {
+		if retained := w.retained(); len(retained) > 0 {
+			key = retained[w.random.IntN(len(retained))]
+		}
+		return key
+	}
+	switch i := w.random.IntN(len(w.files)); {
+	case w.oneIn(60):
+		w.save(w.files[i])
+	case w.oneIn(200):
+		w.decide()
+	case w.oneIn(400):
+		w.apply(&wire.ShardCommand{Usage: &wire.UsageCommand{Folder: wire.FolderID(shardID, uint32(1+i%2)), DropThrough: 1 << 60}})
+	case w.oneIn(1500):
+		w.purge(w.files[i])
+		w.files[i] = w.random.Uint64() | 16
+	case w.oneIn(100):
+		key := some()
+		w.spawn("reader", func() { w.recall(key) })
+	case w.oneIn(2000):
+		w.lost[some()] = true
+	case w.oneIn(1300):
+		w.kill(func(owner string) bool { return owner == fmt.Sprint("keeper", w.owner, i%(1+w.rivals)) })
+		w.keep(i % (1 + w.rivals))
+	case w.oneIn(3000):
+		w.reopen()
+	case w.oneIn(250):
+		w.dropPoints()
+	}
+}
+
 func (w *vaultWorld) await(what string, done func() bool) {
 	for limit := w.step + 10*calmSteps; !done(); w.tick(w.checkSafety) {
 		if w.step > limit {
-			w.breaks("%s: %v", what, w.state())
+			w.breaks("%s: %v", what, w.sites[len(w.sites)-1].state())
 		}
 	}
 }
 
 // calm ends with the vault holding every retained block, and little else.
-func (w *vaultWorld) calm() {
-	w.await("late requests go on", func() bool { return w.step > vaultStormSteps+5000 && len(w.actors) == 1 })
+func (w *site) calm() {
 	ask := &wire.VaultCommand{Vault: w.vault.ID(), Audit: &wire.VaultAudit{ReadAll: len(w.spoilt) > 0}}
 	audit := w.apply(&wire.ShardCommand{Vault: ask}).State.Vault.NextAudit.Number
 	w.await("the keeper never finishes", func() bool {
 		page := w.query(&wire.VaultQuery{})
 		s := page.State
-		return page.Lag() == 0 && s.Audits >= audit && s.Erased() && s.ToEmpty+s.Damaged+s.Unread+s.QueuedBytes+s.RetiredBytes == 0
+		if w.step%100 == 0 && (s.Deleted < s.Retired || s.Points.GetDropNs() < s.Points.GetNewestNs()) {
+			w.dropPoints()
+		}
+		return s.Points.GetDroppedNs() == s.Points.GetNewestNs() && page.Lag() == 0 && s.Audits >= audit && s.Erased() && s.ToEmpty+s.Damaged+s.Unread+s.QueuedBytes+s.RetiredBytes == 0
 	})
 	live := uint64(0)
 	for _, key := range w.retained() {
@@ -423,6 +480,7 @@ func (w *vaultWorld) calm() {
 		live += uint64(at.Length)
 	}
 	w.checkErased(false)
+	w.checkLastPoint()
 	var stored, records uint64
 	for _, found := range w.objects() {
 		stored += uint64(found.Size)
@@ -438,20 +496,28 @@ func (w *vaultWorld) calm() {
 func simulateVault(t *testing.T, seed uint64) *vaultWorld {
 	w := &vaultWorld{
 		scheduler: newScheduler(seed), t: t, ctx: t.Context(), key: vault.NewKey(bucket.Address{Place: "/"}), bucket: buckettest.NewMemory(),
-		shardCopy: shardCopy{keys: kv.NewMemory(), reign: 1, heads: map[uint64]*wire.Revision{}, had: map[uint64][]wire.BlockKey{}, purged: map[wire.BlockKey]int{}},
-		content:   map[wire.BlockKey][]byte{}, lost: map[wire.BlockKey]bool{}, held: map[string][]wire.BlockKey{},
+		states:  map[[2]uint64]shardCopy{},
+		content: map[wire.BlockKey][]byte{}, lost: map[wire.BlockKey]bool{}, held: map[string][]wire.BlockKey{},
 		landed: map[string]int{}, doomed: map[string]bool{}, spoilt: map[string]bool{},
 	}
 	t.Cleanup(func() { w.kill(func(string) bool { return true }) })
-	w.vault = w.config().Vault
+	first := w.newSite(0, shardCopy{keys: kv.NewMemory(), heads: map[uint64]*wire.Revision{}, had: map[uint64][]wire.BlockKey{}, purged: map[wire.BlockKey]int{}}, kv.NewMemory())
+	w.sites, w.vault = []*site{first}, first.config().Vault
 	w.vault.Bucket = w.bucket
 	w.must(w.vault.Claim(w.ctx, vault.Owner{}))
 	for file := range uint64(w.random.IntN(6)) { // From before the vault.
-		w.save(10 + file)
+		first.save(10 + file)
 	}
-	w.apply(&wire.ShardCommand{Vault: &wire.VaultCommand{Vault: w.vault.ID(), Attach: new("")}})
-	w.storm(seed%4 == 1, seed%4 == 2)
-	w.calm()
+	first.apply(&wire.ShardCommand{Vault: &wire.VaultCommand{Vault: w.vault.ID(), Attach: new("")}})
+	w.storm(seed%4 == 1, seed%4 == 2, seed%4 == 3)
+	w.await("late requests go on", func() bool {
+		return w.step > vaultStormSteps+5000 && !slices.ContainsFunc(w.actors, func(a *actor) bool { return a.owner == "administrator" || a.owner == "reader" })
+	})
+	if !w.sites[len(w.sites)-1].owns() {
+		w.spawn("administrator", w.restore)
+		w.await("no restore succeeds", func() bool { return w.sites[len(w.sites)-1].owns() })
+	}
+	w.sites[len(w.sites)-1].calm()
 	require.Positive(t, w.seen.shelved)
 	t.Logf("%d steps: %+v", w.step, w.seen)
 	return w

@@ -19,7 +19,15 @@ func (c *Catalog) Apply(command *wire.VaultCommand, timeNs int64) (more bool) {
 		return c.attach(command.Vault, *command.Attach, timeNs)
 	case !s.Attached() || !bytes.Equal(command.Vault, s.Vault):
 	case command.Hurry:
-		s.Hurried = s.Queued
+		s.Hurried, s.HurriedChanges = s.Queued, s.Changes
+	case s.Adopting:
+		c.adopt(command.Adopt, command.Adopted)
+	case command.Listed != nil:
+		c.listed(command.Listed)
+	case command.HorizonNs != 0:
+		s.HorizonNs = max(s.HorizonNs, command.HorizonNs)
+	case command.AskPoints != nil:
+		c.askPoints(command.AskPoints)
 	case command.Audit != nil:
 		next := c.askAudit()
 		next.ReadAll = next.ReadAll || command.Audit.ReadAll
@@ -36,8 +44,12 @@ func (c *Catalog) Apply(command *wire.VaultCommand, timeNs int64) (more bool) {
 	default:
 		s.Serial = command.Serial
 		for _, upload := range command.Shelve {
-			c.shelve(upload)
+			if upload.Id.GetTerm().EqualVT(s.Term) {
+				c.shelve(upload)
+			}
 		}
+		c.notePoint(command.Point)
+		c.notePoints(command.Points)
 		c.pass(command.Pass, timeNs)
 		c.find(command.Findings, timeNs)
 		c.forget(command.Deleted)
@@ -74,15 +86,17 @@ func (c *Catalog) attach(vault []byte, place string, timeNs int64) (more bool) {
 	} else if len(vault) > 0 {
 		s.Vault, s.Place, s.FirstTerm, s.AuditedNs = slices.Clone(vault), place, s.Term.Number+1, timeNs
 		c.Blocks.Scan(wire.BlockKey{}, func(wire.BlockKey, Block) bool {
-			s.Walk = &wire.VaultWalk{SinceNs: timeNs}
+			s.Walk = &wire.VaultWalk{SinceNs: timeNs, First: true}
 			return false
 		})
+		c.Tick(timeNs)
+		c.Changed()
 	}
 	return false
 }
 
 func (c Catalog) shelve(upload *wire.VaultUpload) {
-	if !upload.Id.GetTerm().EqualVT(c.State.Term) || c.object(upload.Id) != nil {
+	if kv.Get(c.Tx, objectKey(slotOf(upload.Id))) != nil {
 		return
 	}
 	o := &wire.VaultObject{Id: upload.Id, Size: upload.Size}
@@ -110,7 +124,7 @@ func (c Catalog) damage(id *wire.ObjectID, timeNs int64) {
 		return
 	}
 	o.Damaged, o.Leaving = true, true
-	c.State.Damaged++
+	c.State.Damaged, c.State.DamageFound = c.State.Damaged+1, c.State.DamageFound+1
 	c.emptied(slotOf(id))
 	c.settle(o)
 	if c.State.Walk == nil {
@@ -125,7 +139,7 @@ func (c Catalog) pass(p *wire.VaultPass, timeNs int64) {
 	if p == nil {
 		return
 	}
-	s := c.State
+	s, wereUnread := c.State, c.State.Unread
 	for s.Passed < min(p.Through, s.Queued) {
 		s.Passed++
 		entry := kv.Load[wire.VaultEntry](c.Tx, queueKey(s.Passed))
@@ -157,7 +171,10 @@ func (c Catalog) pass(p *wire.VaultPass, timeNs int64) {
 		}
 	}
 	c.queue(unread, timeNs, true)
-	if s.Unread += uint64(unread.Len()); s.Unread == 0 {
+	if s.Unread += uint64(unread.Len()); s.Unread < wereUnread { // The last point may lack them.
+		c.Changed()
+	}
+	if s.Unread == 0 {
 		s.UnreadSinceNs = 0
 	} else if s.UnreadSinceNs == 0 {
 		s.UnreadSinceNs = timeNs

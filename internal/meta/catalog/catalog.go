@@ -3,6 +3,7 @@
 // A block's location is stored with its count of references, and goes with it. An object's live bytes are
 // those of the records that are some block's location, so only that can lower them, and at zero the object
 // is retired. Nothing is ever located in a retired object, and nothing else is ever deleted.
+// It stays until no restore point is from before its retirement.
 //
 // The keys, with their values:
 //
@@ -163,7 +164,8 @@ func (c Catalog) settle(o *wire.VaultObject) {
 
 func (c Catalog) retire(o *wire.VaultObject) {
 	c.State.Retired, c.State.RetiredBytes = c.State.Retired+1, c.State.RetiredBytes+uint64(o.Size)
-	kv.Save(c.Tx, retiredKey(c.State.Retired), &wire.VaultObject{Id: o.Id, Size: o.Size})
+	kv.Save(c.Tx, retiredKey(c.State.Retired), &wire.VaultObject{Id: o.Id, Size: o.Size, RetiredNs: c.State.ClockNs})
+	c.Changed() // Only a later point lets it go.
 }
 
 func (c Catalog) emptied(slot string) {
@@ -191,5 +193,5 @@ func (c Catalog) askAudit() *wire.VaultAudit {
 
 // Detached returns the state of a shard that has given up its vault, and whose locations are therefore void.
 func Detached(s *wire.VaultState) *wire.VaultState {
-	return &wire.VaultState{Term: &wire.VaultTerm{Number: s.GetTerm().GetNumber()}}
+	return &wire.VaultState{Term: &wire.VaultTerm{Number: s.GetTerm().GetNumber()}, ClockNs: s.GetClockNs()}
 }

@@ -24,6 +24,9 @@ func (c Catalog) Query(q *wire.VaultQuery) *wire.VaultPage {
 	if c.State.Passed < c.State.Queued {
 		page.OldestNs = kv.Load[wire.VaultEntry](c.Tx, queueKey(c.State.Passed+1)).TimeNs
 	}
+	if c.State.Deleted < c.State.Retired {
+		page.Deletable = kv.Load[wire.VaultObject](c.Tx, retiredKey(c.State.Deleted+1)).RetiredNs <= c.State.HorizonNs
+	}
 	limit := int(cmp.Or(min(q.Limit, pageBlocks), pageBlocks))
 	add := func(o *wire.VaultObject) bool {
 		page.Objects = append(page.Objects, o)
@@ -31,7 +34,7 @@ func (c Catalog) Query(q *wire.VaultQuery) *wire.VaultPage {
 	}
 	switch q.Kind {
 	case wire.VaultQuery_QUEUE:
-		page.Pass = c.queued(page.Blocks, limit)
+		page.Pass, page.Dropped = c.queued(page.Blocks, limit)
 	case wire.VaultQuery_WALK:
 		page.Pass = c.walk(page.Blocks, limit)
 	case wire.VaultQuery_KEYS:
@@ -47,7 +50,8 @@ func (c Catalog) Query(q *wire.VaultQuery) *wire.VaultPage {
 		})
 	case wire.VaultQuery_RETIRED:
 		kv.Scan(c.Tx, retiredKey(c.State.Deleted+1), table('r').End(), func(key, value []byte) bool {
-			return add(kv.Decode[wire.VaultObject](key, value))
+			o := kv.Decode[wire.VaultObject](key, value)
+			return o.RetiredNs <= c.State.HorizonNs && add(o)
 		})
 	case wire.VaultQuery_LOCATE:
 		for _, b := range c.Blocks.Get(wire.SplitKeys(q.Keys)) {
@@ -60,7 +64,7 @@ func (c Catalog) Query(q *wire.VaultQuery) *wire.VaultPage {
 	return page
 }
 
-func (c Catalog) queued(wanted *wire.VaultBlocks, limit int) *wire.VaultPass {
+func (c Catalog) queued(wanted *wire.VaultBlocks, limit int) (_ *wire.VaultPass, dropped bool) {
 	pass, keys, bytes := &wire.VaultPass{}, []wire.BlockKey(nil), uint64(0)
 	kv.Scan(c.Tx, queueKey(c.State.Passed+1), table('q').End(), func(key, value []byte) bool {
 		entry := kv.Decode[wire.VaultEntry](key, value)
@@ -68,18 +72,18 @@ func (c Catalog) queued(wanted *wire.VaultBlocks, limit int) *wire.VaultPass {
 		// Passing an entry costs the shard about what shelving a block does.
 		return len(keys) < limit && bytes < pageBytes && pass.Through-c.State.Passed < budget
 	})
-	c.addWanted(wanted, keys)
-	return pass
+	return pass, c.addWanted(wanted, keys)
 }
 
-func (c Catalog) addWanted(wanted *wire.VaultBlocks, keys []wire.BlockKey) {
+func (c Catalog) addWanted(wanted *wire.VaultBlocks, keys []wire.BlockKey) (dropped bool) {
 	seen := make(map[wire.BlockKey]bool, len(keys))
 	for i, b := range c.Blocks.Get(keys) {
 		if !seen[keys[i]] && c.wants(b) {
 			wanted.Add(keys[i], lengthOf(*b))
 		}
-		seen[keys[i]] = true
+		seen[keys[i]], dropped = true, dropped || b == nil
 	}
+	return dropped
 }
 
 func lengthOf(b Block) uint32 { return cmp.Or(b.Length, wire.BlockSize) }

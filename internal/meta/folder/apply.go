@@ -39,10 +39,12 @@ func Apply(tx kv.Tx, command *wire.ShardCommand) (_ *Result, err error) {
 	s := shard{tx: tx, format: command.Format, Result: &Result{State: shardState(tx)}}
 	s.State.RunningNs = max(s.State.RunningNs, command.RunningNs)
 	s.enterEra(command)
+	s.catalog().Tick(command.TimeNs)
 	for _, commit := range command.Commits {
 		s.Replies = append(s.Replies, s.commit(commit, command.TimeNs))
 	}
-	queued := s.queueRetained(command.TimeNs)
+	s.catalog().Queue(&s.retained, command.TimeNs)
+	changes := command.Vault == nil // What a restore point should have.
 	switch {
 	case command.Vault != nil:
 		s.changeVault(command.Vault, command.TimeNs)
@@ -71,8 +73,14 @@ func Apply(tx kv.Tx, command *wire.ShardCommand) (_ *Result, err error) {
 	case command.Brake != nil:
 		s.voidTicket(command.Brake)
 		s.decideBrake(command.Brake, command.TimeNs)
-	case s.State.Format >= command.Format && command.RunningNs == 0 && !queued: // Commits leave the rest of it as it is.
-		return s.Result, nil
+	default:
+		changes = len(command.Commits) > 0
+		if s.State.Format >= command.Format && command.RunningNs == 0 && (!changes || !s.State.Vault.Attached()) { // Commits leave the rest of it as it is.
+			return s.Result, nil
+		}
+	}
+	if changes {
+		s.catalog().Changed()
 	}
 	if s.State.Format = max(s.State.Format, command.Format); s.State.Vault != nil {
 		s.State.Vault.Reign = command.Reign

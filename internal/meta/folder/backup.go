@@ -37,7 +37,9 @@ func Restored(entries iter.Seq[pages.Entry], restore *wire.Restore) iter.Seq[pag
 			state := shardState(stored)
 			state.Format, state.Epoch, passed = max(state.Format, formats.Forks), RestoredEpoch(restore), true
 			state.Era, state.Fork = 0, restore.Number // Its log is a new one.
-			if state.Vault != nil {                   // It has moved on since, and may be a living cluster's.
+			if restore.FromVault {
+				state.Vault = catalog.Restored(state.Vault)
+			} else if state.Vault != nil { // It has moved on since, and may be a living cluster's.
 				state.Vault = catalog.Detached(state.Vault)
 			}
 			kv.Save(stored, key, state)
@@ -46,7 +48,7 @@ func Restored(entries iter.Seq[pages.Entry], restore *wire.Restore) iter.Seq[pag
 		for e := range withoutLocks(entries) {
 			if order := bytes.Compare(e.Key, key); order == 0 {
 				stored.Set(e.Key, e.Value)
-			} else if order > 0 && !passed && !pass() || e.Key[0] != catalog.Tag && !yield(e) {
+			} else if order > 0 && !passed && !pass() || (e.Key[0] != catalog.Tag || restore.FromVault) && !yield(e) {
 				return
 			}
 		}

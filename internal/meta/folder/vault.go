@@ -14,17 +14,11 @@ func (s shard) catalog() catalog.Catalog {
 	return catalog.Catalog{Tx: s.tx, Blocks: blockTable{s.tx}, State: s.State.Vault}
 }
 
-// noteRetained gathers a command's new blocks, for queueRetained.
+// noteRetained gathers a command's new blocks, which are queued together.
 func (r *Result) noteRetained(key wire.BlockKey, length uint64) {
 	if r.State.Vault.Attached() {
 		r.retained.Add(key, uint32(length))
 	}
-}
-
-// queueRetained reports whether it has changed the shard's state.
-func (s shard) queueRetained(timeNs int64) bool {
-	s.catalog().Queue(&s.retained, timeNs)
-	return s.retained.Len() > 0
 }
 
 func (s shard) changeVault(command *wire.VaultCommand, timeNs int64) {
@@ -47,7 +41,7 @@ func QueryVault(r kv.Reader, q *wire.VaultQuery) (_ *wire.VaultPage, err error) 
 	defer kv.Catch(&err)
 	state := shardState(r)
 	page := shard{Result: &Result{State: state}, tx: readOnly{r}}.catalog().Query(q)
-	page.Epoch, page.Mark = state.Epoch, &wire.HistoryMark{Reign: state.Vault.GetReign()}
+	page.Epoch, page.RunningNs, page.Mark = state.Epoch, state.RunningNs, &wire.HistoryMark{Reign: state.Vault.GetReign()}
 	page.Mark.Index, err = history.Last(r, page.Mark.Reign)
 	return page, err
 }

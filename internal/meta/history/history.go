@@ -16,6 +16,14 @@ const tag = 'R'
 
 func key(reign uint64) kv.Key { return kv.Table(tag).Number(reign) }
 
+// ReignOf returns the reign that Note writes a key for, or zero.
+func ReignOf(written []byte) uint64 {
+	if len(written) != len(key(0)) || written[0] != tag {
+		return 0
+	}
+	return kv.LastNumber(written)
+}
+
 // Note records a command. One of an earlier format has no reign.
 func Note(tx kv.Tx, reign, index uint64) {
 	if reign != 0 {
@@ -29,6 +37,16 @@ func Last(r kv.Reader, reign uint64) (index uint64, err error) {
 	if value := kv.Get(r, key(reign)); value != nil {
 		index = kv.LastNumber(value)
 	}
+	return index, nil
+}
+
+// Highest returns the index of the last command, unless a restore has left higher ones.
+func Highest(r kv.Reader) (index uint64, err error) {
+	defer kv.Catch(&err)
+	kv.Scan(r, kv.Table(tag), kv.Table(tag).End(), func(_, value []byte) bool {
+		index = max(index, kv.LastNumber(value))
+		return true
+	})
 	return index, nil
 }
 

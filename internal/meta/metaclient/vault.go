@@ -18,6 +18,11 @@ func (c *Client) ChangeVault(ctx context.Context, command *wire.VaultCommand) (*
 	return call(ctx, c, command.Shard, bulk, wire.MetaChangeVault, command)
 }
 
+// State reads a page of a group's keys.
+func (c *Client) State(ctx context.Context, request *wire.StateRequest) (*wire.StatePage, error) {
+	return call(ctx, c, request.Group, bulk, wire.MetaState, request)
+}
+
 // VaultStates returns every shard's, in order.
 func (c *Client) VaultStates(ctx context.Context) ([]*wire.VaultPage, error) {
 	if err := c.anyMap(ctx); err != nil {

@@ -19,7 +19,17 @@ const (
 
 // audit compares a page of the bucket with the shard's rows. This keeper shelves nothing meanwhile, and
 // the findings count only if no other has, so an object that has a row and is not listed is missing.
-func (k *Keeper) audit(ctx context.Context, a *wire.VaultAudit) error {
+func (k *Keeper) audit(ctx context.Context, s *wire.VaultState) error {
+	a := s.Audit
+	if a.After == "" {
+		err := k.checkPoint(ctx, s.Point, a.ReadAll)
+		if err == nil && k.Shard == Chief {
+			err = k.checkRestorePoint(ctx, a.ReadAll)
+		}
+		if err != nil {
+			return err
+		}
+	}
 	limit := uint32(listedAtOnce)
 	if a.ReadAll {
 		limit = readAtOnce

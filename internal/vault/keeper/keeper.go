@@ -1,4 +1,4 @@
-// Package keeper keeps a shard's blocks in the vault, and recalls those that the servers have lost.
+// Package keeper keeps a shard's blocks and restore points in the vault, and recalls those that the servers have lost.
 //
 // It is safe without clocks, however many keepers a shard has and however long any is paused:
 //
@@ -11,12 +11,14 @@ package keeper
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"time"
 
 	"vouch/internal/blocks/blockclient"
 	"vouch/internal/vault"
+	"vouch/internal/vault/points"
 	"vouch/internal/wire"
 )
 
@@ -38,6 +40,8 @@ var (
 type Shards interface {
 	QueryVault(context.Context, *wire.VaultQuery) (*wire.VaultPage, error)
 	ChangeVault(context.Context, *wire.VaultCommand) (*wire.VaultState, error)
+	VaultStates(context.Context) ([]*wire.VaultPage, error)
+	points.Groups
 }
 
 // Config is what the keepers of one server share.
@@ -52,8 +56,8 @@ type Config struct {
 	Slots chan struct{}
 	// GiveWay, if set, is called after each block is read, and may wait.
 	GiveWay func(ctx context.Context, bytes int)
-	// Page, if set, lowers the size of each page of work.
-	Page uint32
+	// Page, if set, lowers the size of each page of work, and PageBytes that of a page of metadata.
+	Page, PageBytes uint32
 }
 
 // Keeper is for one shard, and one goroutine.
@@ -65,13 +69,20 @@ type Keeper struct {
 	serial  uint64
 	objects uint64
 	seen    []*wire.HistoryMark // In this step.
+
+	follows  *points.Follower
+	pointed  string // The point from which that goes on.
+	cut      *cut
+	putOffNs int64 // When a point last was.
+	chief    *chief
+	lookedNs int64
 }
 
 // Step does a page of each kind of work that is due, and reports whether there may be more at once.
 func (k *Keeper) Step(ctx context.Context) (more bool, err error) {
 	k.seen = nil
 	status, err := k.query(ctx, &wire.VaultQuery{})
-	if err != nil || !status.State.Attached() {
+	if err != nil || !status.State.Attached() || status.State.Adopting {
 		return false, err
 	}
 	s := status.State
@@ -90,8 +101,8 @@ func (k *Keeper) Step(ctx context.Context) (more bool, err error) {
 	}
 	for _, work := range due { // A store that is full must still have its deletions.
 		advanced, failure := work(ctx)
-		if more = more || advanced; err == nil {
-			err = failure
+		if more = more || advanced; failure != nil {
+			err, k.cut = cmp.Or(err, failure), nil // It may not know of all that was shelved.
 		}
 	}
 	if err != nil { // An upload that seemed to fail may be there, and is a stray only once its term has ended.
@@ -104,8 +115,18 @@ type work func(context.Context) (advanced bool, _ error)
 
 func (k *Keeper) due(status *wire.VaultPage) (due []work) {
 	s := status.State
-	if s.Passed < s.Hurried || s.Passed < s.Queued && time.Duration(status.NowNs-status.OldestNs).Abs() >= Gather {
-		due = append(due, k.uploadPage(wire.VaultQuery_QUEUE))
+	waited := s.Passed < s.Hurried || s.Passed < s.Queued && ripe(status, status.OldestNs)
+	copies := k.cut == nil && k.pointDue(status) || k.follows != nil && k.follows.Copying()
+	if copies { // First, so that one upload serves both the queue and the cut.
+		due = append(due, k.copyState(status))
+	}
+	if waited || copies || k.cut != nil {
+		due = append(due, func(ctx context.Context) (bool, error) {
+			if !waited && k.cut == nil {
+				return false, nil
+			}
+			return k.uploadPage(wire.VaultQuery_QUEUE)(ctx)
+		}, k.publish)
 	}
 	if s.Walk != nil {
 		due = append(due, k.uploadPage(wire.VaultQuery_WALK))
@@ -114,10 +135,13 @@ func (k *Keeper) due(status *wire.VaultPage) (due []work) {
 		due = append(due, k.empty)
 	}
 	if s.Audit != nil {
-		due = append(due, func(ctx context.Context) (bool, error) { return true, k.audit(ctx, s.Audit) })
+		due = append(due, func(ctx context.Context) (bool, error) { return true, k.audit(ctx, s) })
 	}
-	if s.Deleted < s.Retired {
+	if status.Deletable {
 		due = append(due, k.delete)
+	}
+	if k.lookDue(status) {
+		due = append(due, k.join(status))
 	}
 	return due
 }
@@ -132,7 +156,7 @@ func (c Config) check(ctx context.Context) error {
 func (k *Keeper) begin(ctx context.Context) error {
 	salt := k.Vault.NewSalt()
 	state, err := k.Shards.ChangeVault(ctx, &wire.VaultCommand{Shard: k.Shard, Vault: k.Vault.ID(), Begin: salt})
-	if k.term = nil; err == nil && bytes.Equal(state.GetTerm().GetSalt(), salt) {
+	if k.term, k.cut, k.chief = nil, nil, nil; err == nil && bytes.Equal(state.GetTerm().GetSalt(), salt) {
 		k.term, k.serial, k.objects = state.Term, 0, 0
 	}
 	return err
@@ -159,13 +183,18 @@ func (c Config) ask(ctx context.Context, q *wire.VaultQuery) (*wire.VaultPage, e
 
 // tell gives one of the term's commands.
 func (k *Keeper) tell(ctx context.Context, command *wire.VaultCommand) error {
+	_, err := k.told(ctx, command)
+	return err
+}
+
+func (k *Keeper) told(ctx context.Context, command *wire.VaultCommand) (*wire.VaultState, error) {
 	k.serial++
 	command.Shard, command.Vault, command.Term, command.Serial, command.Seen = k.Shard, k.Vault.ID(), k.term, k.serial, k.seen
 	state, err := k.Shards.ChangeVault(ctx, command)
 	if err == nil && !k.term.EqualVT(state.GetTerm()) {
-		return ErrFenced
+		return nil, ErrFenced
 	}
-	return err
+	return state, err
 }
 
 func (k *Keeper) delete(ctx context.Context) (bool, error) {

@@ -18,6 +18,7 @@ import (
 	"vouch/internal/vault"
 	"vouch/internal/vault/bucket"
 	"vouch/internal/vault/bucket/buckettest"
+	"vouch/internal/vault/points"
 	"vouch/internal/wire"
 )
 
@@ -27,17 +28,19 @@ var folderID = wire.FolderID(1, 1)
 type rig struct {
 	Keeper
 	t       *testing.T
-	shard   *folder.Memory
+	shard   *shard
 	bucket  *buckettest.Memory
 	now     time.Time
 	content map[wire.Hash][]byte
 	lost    map[wire.Hash]bool
 	files   uint64
+	// meanwhile, if set, comes before each of the keeper's commands.
+	meanwhile func(*wire.VaultCommand)
 }
 
 func newRig(t *testing.T) *rig {
-	r := &rig{t: t, shard: folder.NewMemory(), now: time.Now(), content: map[wire.Hash][]byte{}, lost: map[wire.Hash]bool{}, files: 10}
-	r.shard.Clock = func() time.Time { return r.now }
+	r := &rig{t: t, now: time.Now(), content: map[wire.Hash][]byte{}, lost: map[wire.Hash]bool{}, files: 10}
+	r.shard = newShard(t, func() time.Time { return r.now })
 	r.attach()
 	return r
 }
@@ -55,18 +58,21 @@ func (r *rig) attach() {
 
 func (r *rig) command(command *wire.VaultCommand) *wire.VaultState {
 	for {
-		if result := r.shard.Apply(&wire.ShardCommand{Vault: command}); !result.More {
+		if result := r.shard.apply(&wire.ShardCommand{Vault: command}); !result.More {
 			return result.State.Vault
 		}
 	}
 }
 
 func (r *rig) ChangeVault(_ context.Context, command *wire.VaultCommand) (*wire.VaultState, error) {
+	if r.meanwhile != nil {
+		r.meanwhile(command)
+	}
 	return r.command(command), nil
 }
 
 func (r *rig) QueryVault(_ context.Context, q *wire.VaultQuery) (*wire.VaultPage, error) {
-	page, err := folder.QueryVault(r.shard.View(), q)
+	page, err := folder.QueryVault(r.shard.keys, q)
 	page.NowNs = r.now.UnixNano()
 	return page, err
 }
@@ -95,7 +101,7 @@ func (r *rig) save(files int) (revisions []*wire.Revision) {
 		data := fmt.Appendf(nil, "file %06d", r.files)
 		hash := wire.Sum(data)
 		r.content[hash] = data
-		_, added := r.shard.Commit(folderID, "ana", &wire.Op{
+		added := r.shard.commit(&wire.Op{
 			Id: hash[:wire.IDSize], File: r.files, Place: &wire.Place{Directory: wire.RootDirectory, Name: data}, Content: &wire.Content{Size: uint64(len(data)), Hashes: hash[:]},
 		})
 		revisions = append(revisions, added...)
@@ -105,20 +111,29 @@ func (r *rig) save(files int) (revisions []*wire.Revision) {
 
 func (r *rig) drop(revisions []*wire.Revision) {
 	for _, old := range revisions {
-		r.shard.Commit(folderID, "ana", &wire.Op{Id: binary.BigEndian.AppendUint64(make([]byte, 8), old.File), Verb: wire.Op_DELETE, File: old.File, Parent: old.Id, Place: old.Place})
+		r.shard.commit(&wire.Op{Id: binary.BigEndian.AppendUint64(make([]byte, 8), old.File), Verb: wire.Op_DELETE, File: old.File, Parent: old.Id, Place: old.Place})
 	}
-	for r.shard.Apply(&wire.ShardCommand{Usage: &wire.UsageCommand{Folder: folderID, DropThrough: 1 << 60}}).More {
+	for r.shard.apply(&wire.ShardCommand{Usage: &wire.UsageCommand{Folder: folderID, DropThrough: 1 << 60}}).More {
 	}
 }
 
 // work lets some time pass, and the keeper do all that is due.
 func (r *rig) work(after time.Duration) {
 	r.now = r.now.Add(after)
-	for idle := 0; idle < 3; idle++ {
+	for idle, steps := 0, 0; idle < 3; idle, steps = idle+1, steps+1 {
+		require.Less(r.t, steps, 5000, "it never rests")
+		r.now = r.now.Add(time.Microsecond)
 		more, err := r.Step(r.t.Context())
 		if require.NoError(r.t, err); more {
 			idle = -1
 		}
+	}
+}
+
+// settle goes on until there is a restore point with all that the keeper has done.
+func (r *rig) settle() {
+	for range 3 {
+		r.work(Gather)
 	}
 }
 
@@ -149,10 +164,11 @@ func TestBlocksWaitToShareAnObjectUnlessSomeoneWaitsForThem(t *testing.T) {
 	r := newRig(t)
 	r.save(3)
 	r.work(Gather / 2)
-	require.Equal(t, Gather/2, r.status().Lag())
+	require.Equal(t, Gather/2, r.status().Lag().Round(time.Second))
 	r.save(3)
 	r.work(Gather / 2)
 	require.Len(t, r.names(), 1)
+	r.work(Gather)
 	require.Zero(t, r.status().Lag())
 
 	r.save(1)
@@ -198,10 +214,11 @@ func TestAThousandDamagedObjectsAreHealedOrNamed(t *testing.T) {
 	later := r.save(5)
 	r.work(time.Hour)
 	require.Empty(t, r.unrecallable(later), "a lost block holds up no other")
-	require.Equal(t, time.Hour, r.status().Lag())
+	require.Equal(t, time.Hour, r.status().Lag().Round(time.Second))
 	clear(r.lost)
 	r.work(Gather)
 	require.Empty(t, r.unrecallable(saved))
+	r.settle()
 	require.Zero(t, r.status().Lag())
 	require.Zero(t, r.status().State.Damaged)
 }
@@ -229,8 +246,10 @@ func TestDeadBytesLeave(t *testing.T) {
 	r.work(0)
 	require.Equal(t, full, r.names(), "half is live")
 	r.drop(saved[wire.MaxObjectRecords/2 : len(saved)-10])
-	r.work(0)
+	r.settle()
 	require.Less(t, r.status().State.Bytes, uint64(1000))
+	require.Subset(t, r.names(), full, "restore points need them")
+	r.work(points.Kept + time.Hour)
 	require.Len(t, r.names(), 1)
 	require.Empty(t, r.unrecallable(saved[len(saved)-10:]))
 }
@@ -238,7 +257,7 @@ func TestDeadBytesLeave(t *testing.T) {
 func TestANewVaultOwesNothingToTheLast(t *testing.T) {
 	r := newRig(t)
 	r.Page = 1
-	saved := r.save(2500) // More rows than one command deletes.
+	saved := r.save(2100) // More rows than one command deletes.
 	r.work(Gather)
 	former := r.Keeper
 	r.attach()

@@ -42,8 +42,10 @@ func deal(blocks *wire.VaultBlocks) (objects []*wire.VaultBlocks) {
 func (k *Keeper) uploadPage(kind wire.VaultQuery_Kind) work {
 	return func(ctx context.Context) (bool, error) {
 		page, err := k.query(ctx, &wire.VaultQuery{Kind: kind})
-		if err != nil || page.Pass == nil {
+		if err != nil || page.Pass.GetThrough() == 0 && page.Pass.GetWalked() == nil {
 			return false, err
+		} else if page.Dropped { // It may have such a block, which will never be uploaded.
+			k.cut = nil
 		}
 		return k.upload(ctx, page.Blocks, page.Pass)
 	}
@@ -99,7 +101,9 @@ func (k *Keeper) upload(ctx context.Context, blocks *wire.VaultBlocks, pass *wir
 			}
 			command, records = &wire.VaultCommand{}, upload.Records.Len()
 		}
-		command.Shelve = append(command.Shelve, upload)
+		if command.Shelve = append(command.Shelve, upload); k.cut != nil {
+			k.cut.Uploads = append(k.cut.Uploads, &wire.VaultObject{Id: upload.Id, Size: upload.Size})
+		}
 	}
 	if failure == nil {
 		command.Pass, pass.Unread = pass, &wire.VaultBlocks{}
@@ -107,6 +111,9 @@ func (k *Keeper) upload(ctx context.Context, blocks *wire.VaultBlocks, pass *wir
 			for key, length := range some.All() {
 				pass.Unread.Add(key, length)
 			}
+		}
+		if k.cut != nil {
+			k.cut.lacks += uint64(pass.Unread.Len())
 		}
 	} else if len(uploads) == 0 {
 		return false, failure

@@ -3,7 +3,6 @@ package buckettest
 import (
 	"context"
 	"fmt"
-	"maps"
 	"slices"
 	"strings"
 	"sync"
@@ -48,12 +47,14 @@ func (m *Memory) Get(_ context.Context, name string, offset, length int64) ([]by
 func (m *Memory) List(_ context.Context, dir, after string, limit int) (objects []bucket.Object, _ error) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	for _, name := range slices.Sorted(maps.Keys(m.objects)) {
-		if name > after && strings.HasPrefix(name, dir+"/") && len(objects) < limit {
-			objects = append(objects, bucket.Object{Name: name, Size: int64(len(m.objects[name]))})
+	dir += "/"
+	for name, data := range m.objects {
+		if name > after && strings.HasPrefix(name, dir) {
+			objects = append(objects, bucket.Object{Name: name, Size: int64(len(data))})
 		}
 	}
-	return objects, nil
+	slices.SortFunc(objects, func(a, b bucket.Object) int { return strings.Compare(a.Name, b.Name) })
+	return objects[:min(limit, len(objects))], nil
 }
 
 // Delete implements bucket.Bucket.

@@ -1,0 +1,151 @@
+package keeper
+
+import (
+	"context"
+	"math"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"vouch/internal/meta/changes"
+	"vouch/internal/meta/folder"
+	"vouch/internal/meta/formats"
+	"vouch/internal/meta/history"
+	"vouch/internal/meta/kv"
+	"vouch/internal/vault/points"
+	"vouch/internal/wire"
+)
+
+// shard stands for the control group too.
+type shard struct {
+	t            *testing.T
+	now          func() time.Time
+	keys         *kv.Memory
+	log          *changes.Log
+	reign, index uint64
+	stepped      time.Duration // How much of the time has not really passed.
+}
+
+func newShard(t *testing.T, now func() time.Time) *shard {
+	s := &shard{t: t, reign: 1, now: now, keys: kv.NewMemory()}
+	s.log, _ = changes.NewLog(s.keys, new(atomic.Int64))
+	return s
+}
+
+func (s *shard) apply(command *wire.ShardCommand) *folder.Result {
+	command, s.index = command.CloneVT(), s.index+1
+	command.Format, command.Reign, command.TimeNs, command.RunningNs = formats.Shard, s.reign, s.now().UnixNano(), s.now().Add(-s.stepped).UnixNano()
+	tx := &changes.Tx{Tx: s.keys}
+	history.Note(tx, s.reign, s.index)
+	result, err := folder.Apply(tx, command)
+	require.NoError(s.t, err)
+	s.log.Add(s.index, tx)
+	return result
+}
+
+func (s *shard) commit(op *wire.Op) []*wire.Revision {
+	return s.apply(&wire.ShardCommand{Commits: []*wire.ShardCommit{{Folder: folderID, Device: "ana", Ops: []*wire.Op{op}, Epoch: 1}}}).Commits[0].Revisions
+}
+
+func (r *rig) State(_ context.Context, request *wire.StateRequest) (*wire.StatePage, error) {
+	if request.Group == wire.ControlGroup {
+		return &wire.StatePage{Mark: &wire.HistoryMark{Reign: 1, Index: 1}, Through: 1, Entries: &wire.Entries{}}, nil
+	}
+	page, err := r.shard.log.Read(r.shard.keys, r.shard.reign, request)
+	page.Vault = r.status().State
+	return page, err
+}
+
+func (r *rig) VaultStates(context.Context) ([]*wire.VaultPage, error) {
+	return []*wire.VaultPage{r.status()}, nil
+}
+
+func (r *rig) notes(dir string) (count int, bytes int64) {
+	listed, err := r.bucket.List(r.t.Context(), dir, "", 1<<20)
+	require.NoError(r.t, err)
+	for _, o := range listed {
+		bytes += o.Size
+	}
+	return len(listed), bytes
+}
+
+// filesAt counts the blocks that a restore would retain, and is -1 if there is no point from then.
+func (r *rig) filesAt(when time.Time) (count int) {
+	point, _, err := points.Find(r.t.Context(), r.Vault, when.UnixNano())
+	if err != nil {
+		require.ErrorIs(r.t, err, points.ErrNone)
+		return -1
+	}
+	lower, _ := folder.BlockKeys()
+	require.NoError(r.t, point.Scan(r.t.Context(), 1, func(key, _ []byte) bool {
+		if key[0] == lower[0] {
+			count++
+		}
+		return true
+	}))
+	return count
+}
+
+func TestAPointCostsWhatHasChanged(t *testing.T) {
+	r := newRig(t)
+	r.save(20_000)
+	r.settle()
+	r.save(1) // The last changes were as large as the base, so this brings a new one.
+	r.settle()
+	count, bytes := r.notes("meta")
+	r.work(time.Hour)
+	idle, _ := r.notes("meta")
+	require.Equal(t, count, idle, "an idle shard writes nothing")
+	r.save(1)
+	r.settle()
+	_, after := r.notes("meta")
+	require.Less(t, after-bytes, int64(4<<10))
+	require.Greater(t, bytes, int64(1<<20))
+	require.Equal(t, 20_002, r.filesAt(r.now))
+}
+
+func TestPointsAreKeptForAWeekByBothClocks(t *testing.T) {
+	r := newRig(t)
+	var days []time.Time
+	for range 10 {
+		r.save(100)
+		r.settle()
+		days = append(days, r.now)
+		r.work(24 * time.Hour)
+		r.shard.apply(&wire.ShardCommand{})
+	}
+	r.work(pruneEvery)
+	for day, when := range days {
+		require.Equal(t, map[bool]int{true: -1, false: 100 * (day + 1)}[day < 3], r.filesAt(when), day)
+	}
+	r.shard.stepped = 365 * 24 * time.Hour
+	r.work(r.shard.stepped)
+	r.shard.apply(&wire.ShardCommand{})
+	r.work(pruneEvery)
+	require.Equal(t, 600, r.filesAt(days[5]), "a clock that has jumped drops nothing")
+
+	r.work(points.Kept)
+	r.shard.apply(&wire.ShardCommand{})
+	r.work(pruneEvery)
+	left, _ := r.notes("points")
+	require.Equal(t, 1, left)
+	require.Equal(t, 1000, r.filesAt(time.Unix(0, math.MaxInt64)), "the last stays")
+}
+
+func TestAPointWaitsOnlySoLongForALostBlock(t *testing.T) {
+	r := newRig(t)
+	r.settle()
+	r.lost[r.save(2)[0].Content.BlockHash(0)] = true
+	r.work(Gather)
+	r.work(Gather)
+	require.Zero(t, r.filesAt(r.now))
+	r.settle()
+	require.Equal(t, 2, r.filesAt(r.now))
+	require.EqualValues(t, 1, r.status().State.Points.Lacks)
+
+	clear(r.lost)
+	r.settle()
+	require.Zero(t, r.status().State.Points.Lacks, "a later point has it")
+}
