@@ -5,6 +5,7 @@ import (
 	"flag"
 	"fmt"
 	"os"
+	"path/filepath"
 	"slices"
 	"sync"
 	"testing"
@@ -17,6 +18,7 @@ import (
 	"vouch/internal/testbed"
 	"vouch/internal/vault/bucket"
 	"vouch/internal/vault/bucket/buckettest"
+	"vouch/internal/vault/keeper"
 	"vouch/internal/wire"
 )
 
@@ -29,8 +31,8 @@ func measuring(t *testing.T) {
 	}
 }
 
-// commit does what a gateway does for new files of random bytes.
-func (b *bed) commit(folder uint64, files, size int) error {
+// commit does what a gateway does for new files of random bytes, and says when their blocks were stored.
+func (b *bed) commit(folder uint64, files, size int) (stored time.Time, _ error) {
 	commit := &wire.ShardCommit{Folder: folder, Device: "dev1", Epoch: 1}
 	var blocks []blockclient.Block
 	for range files {
@@ -44,13 +46,14 @@ func (b *bed) commit(folder uint64, files, size int) error {
 		})
 	}
 	if err := b.admin.Blocks.Put(b.t.Context(), folder, commit.Epoch, blocks...); err != nil {
-		return err
+		return stored, err
 	}
+	stored = time.Now()
 	reply, err := b.admin.Meta.Commit(b.t.Context(), commit)
 	if err == nil && len(reply.Outcomes) != files {
 		err = fmt.Errorf("the commit was refused: %v", reply)
 	}
-	return err
+	return stored, err
 }
 
 func (b *bed) fill(files, size int) {
@@ -58,7 +61,10 @@ func (b *bed) fill(files, size int) {
 	commits.SetLimit(4)
 	for batch := min(500, wire.BlockSize/size); files > 0; files -= batch {
 		n := min(batch, files)
-		commits.Go(func() error { return b.commit(b.folder, n, size) })
+		commits.Go(func() error {
+			_, err := b.commit(b.folder, n, size)
+			return err
+		})
 	}
 	require.NoError(b.t, commits.Wait())
 }
@@ -98,39 +104,80 @@ func TestMeasureAKeeper(t *testing.T) {
 	})
 }
 
-// A tenth of the peak, open loop, over all shards: 8 KiB, and 1 MiB for one in twenty.
-func TestMeasureSaves(t *testing.T) {
-	measuring(t)
-	const rate, seconds = 800, 22
-	b, place := start(t), t.TempDir()
-	run := func(what string) {
-		took := make([]time.Duration, rate*seconds)
-		var saves sync.WaitGroup
-		began := time.Now()
-		for n := range took {
-			due := began.Add(time.Duration(n) * time.Second / rate)
+var (
+	vaultIn  = flag.String("vault-in", "", "keep the measured vault beneath this directory, and not on the servers' disk")
+	saveRate = flag.Int("rate", 800, "measured saves a second")
+)
+
+// saves makes them in an open loop over all shards until the test ends: 8 KiB, and 1 MiB for one in twenty-one.
+// The function that it returns logs the times of those that were due in the next few seconds.
+func (b *bed) saves() (report func(what string, seconds int)) {
+	type timing struct{ due, stored, done time.Time }
+	var mu sync.Mutex
+	var all []timing
+	var saves sync.WaitGroup
+	b.t.Cleanup(saves.Wait)
+	saves.Go(func() {
+		for n, began := 0, time.Now(); b.t.Context().Err() == nil; n++ {
+			due := began.Add(time.Duration(n) * time.Second / time.Duration(*saveRate))
 			time.Sleep(time.Until(due))
 			saves.Go(func() {
-				if err := b.commit(wire.FolderID(uint32(1+n%16), 1000), 1, map[bool]int{true: 1 << 20, false: 8 << 10}[n%21 == 0]); err != nil {
-					t.Error(err)
+				stored, err := b.commit(wire.FolderID(uint32(1+n%16), 1000), 1, map[bool]int{true: 1 << 20, false: 8 << 10}[n%21 == 0])
+				if err != nil && b.t.Context().Err() == nil {
+					b.t.Error(err)
 				}
-				took[n] = time.Since(due)
+				mu.Lock()
+				defer mu.Unlock()
+				all = append(all, timing{due, stored, time.Now()})
 			})
 		}
-		saves.Wait()
-		slices.Sort(took)
-		t.Logf("figure: %s: p50 %v, p99 %v", what, took[len(took)/2].Round(10*time.Microsecond), took[len(took)*99/100].Round(10*time.Microsecond))
+	})
+	return func(what string, seconds int) {
+		from := time.Now()
+		until := from.Add(time.Duration(seconds) * time.Second)
+		var whole, blocks, commits []time.Duration
+		for time.Sleep(time.Until(until)); len(whole) < seconds**saveRate-1; time.Sleep(100 * time.Millisecond) {
+			whole, blocks, commits = nil, nil, nil
+			mu.Lock()
+			for _, s := range all {
+				if !s.due.Before(from) && s.due.Before(until) {
+					whole, blocks, commits = append(whole, s.done.Sub(s.due)), append(blocks, s.stored.Sub(s.due)), append(commits, s.done.Sub(s.stored))
+				}
+			}
+			mu.Unlock()
+		}
+		ms := func(took []time.Duration, percent int) float64 {
+			slices.Sort(took)
+			return took[len(took)*percent/100].Seconds() * 1000
+		}
+		b.t.Logf("figure: %s: p50 %.1f ms, p99 %.1f (blocks %.1f, commit %.1f)", what, ms(whole, 50), ms(whole, 99), ms(blocks, 99), ms(commits, 99))
 	}
-	run("no vault")
+}
+
+// A tenth of the peak, which never pauses.
+func TestMeasureSaves(t *testing.T) {
+	measuring(t)
+	b, place := start(t), t.TempDir()
+	if *vaultIn != "" {
+		place = filepath.Join(*vaultIn, rand.Text())
+		t.Cleanup(func() { os.RemoveAll(place) })
+	}
 	b.keepAt(bucket.Address{Place: place})
 	b.flush()
-	run("vault up")
-	require.NoError(t, os.Rename(place, place+".away"))
-	run("vault cut off")
-	require.NoError(t, os.Rename(place+".away", place))
-	back := time.Now()
-	b.soon("the vault catches up", func() bool { return b.status().LagS == 0 })
-	t.Logf("figure: caught up in %.1f s", time.Since(back).Seconds())
+	report := b.saves()
+	time.Sleep(keeper.Gather + time.Second)
+	report("vault up", 20)
+	t.Logf("figure: lag %.0f s", b.status().LagS)
+	if !testing.Short() {
+		require.NoError(t, os.Rename(place, place+".away"))
+		report("vault cut off", 15)
+		require.NoError(t, os.Rename(place+".away", place))
+		report("catching up", 15)
+		t.Logf("figure: lag %.0f s", b.status().LagS)
+	}
+	b.RunAdmin("vault", "off", "--yes").OK()
+	time.Sleep(2 * time.Second)
+	report("no vault", 15)
 }
 
 // One folder is the worst case: one keeper, and one stream to load.
