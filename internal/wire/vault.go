@@ -10,6 +10,8 @@ import (
 const (
 	// MaxObjectRecords also bounds a command that shelves objects, so that commits keep flowing.
 	MaxObjectRecords = 512
+	// ObjectBytes is the most content that small blocks share an object with.
+	ObjectBytes = BlockSize
 	// SaltSize is that of a VaultTerm's salt.
 	SaltSize = 16
 

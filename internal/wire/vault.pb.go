@@ -1507,6 +1507,7 @@ type VaultQuery struct {
 	Keys          []byte                 `protobuf:"bytes,3,opt,name=keys,proto3" json:"keys,omitempty"`
 	After         string                 `protobuf:"bytes,4,opt,name=after,proto3" json:"after,omitempty"`
 	Limit         uint32                 `protobuf:"varint,5,opt,name=limit,proto3" json:"limit,omitempty"`
+	DueNs         int64                  `protobuf:"varint,80,opt,name=due_ns,json=dueNs,proto3" json:"due_ns,omitempty"` // If set, later entries of the queue only make up one object's worth.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1572,6 +1573,13 @@ func (x *VaultQuery) GetAfter() string {
 func (x *VaultQuery) GetLimit() uint32 {
 	if x != nil {
 		return x.Limit
+	}
+	return 0
+}
+
+func (x *VaultQuery) GetDueNs() int64 {
+	if x != nil {
+		return x.DueNs
 	}
 	return 0
 }
@@ -1929,14 +1937,15 @@ const file_vault_proto_rawDesc = "" +
 	"\aobjects\x18\x02 \x01(\x04R\aobjects\x12*\n" +
 	"\x06strays\x18\x03 \x03(\v2\x12.vouch.VaultObjectR\x06strays\x12)\n" +
 	"\adamaged\x18\x04 \x03(\v2\x0f.vouch.ObjectIDR\adamaged\x12+\n" +
-	"\bunerased\x18\x05 \x03(\v2\x0f.vouch.ObjectIDR\bunerased\"\xf4\x01\n" +
+	"\bunerased\x18\x05 \x03(\v2\x0f.vouch.ObjectIDR\bunerased\"\x8b\x02\n" +
 	"\n" +
 	"VaultQuery\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12*\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x16.vouch.VaultQuery.KindR\x04kind\x12\x12\n" +
 	"\x04keys\x18\x03 \x01(\fR\x04keys\x12\x14\n" +
 	"\x05after\x18\x04 \x01(\tR\x05after\x12\x14\n" +
-	"\x05limit\x18\x05 \x01(\rR\x05limit\"d\n" +
+	"\x05limit\x18\x05 \x01(\rR\x05limit\x12\x15\n" +
+	"\x06due_ns\x18P \x01(\x03R\x05dueNs\"d\n" +
 	"\x04Kind\x12\t\n" +
 	"\x05STATE\x10\x00\x12\t\n" +
 	"\x05QUEUE\x10\x01\x12\b\n" +

@@ -458,6 +458,7 @@ func (m *VaultQuery) CloneVT() *VaultQuery {
 	r.Kind = m.Kind
 	r.After = m.After
 	r.Limit = m.Limit
+	r.DueNs = m.DueNs
 	if rhs := m.Keys; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -1227,6 +1228,9 @@ func (this *VaultQuery) EqualVT(that *VaultQuery) bool {
 		return false
 	}
 	if this.Limit != that.Limit {
+		return false
+	}
+	if this.DueNs != that.DueNs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2697,6 +2701,13 @@ func (m *VaultQuery) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.DueNs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DueNs))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0x80
+	}
 	if m.Limit != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Limit))
 		i--
@@ -3479,6 +3490,9 @@ func (m *VaultQuery) SizeVT() (n int) {
 	}
 	if m.Limit != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Limit))
+	}
+	if m.DueNs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.DueNs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7327,6 +7341,25 @@ func (m *VaultQuery) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Limit |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 80:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DueNs", wireType)
+			}
+			m.DueNs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DueNs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -11640,6 +11673,25 @@ func (m *VaultQuery) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Limit |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 80:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DueNs", wireType)
+			}
+			m.DueNs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DueNs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"cmp"
+	"math"
 	"slices"
 
 	"vouch/internal/meta/kv"
@@ -34,7 +35,7 @@ func (c Catalog) Query(q *wire.VaultQuery) *wire.VaultPage {
 	}
 	switch q.Kind {
 	case wire.VaultQuery_QUEUE:
-		page.Pass, page.Dropped = c.queued(page.Blocks, limit)
+		page.Pass, page.Dropped = c.queued(page.Blocks, limit, cmp.Or(q.DueNs, math.MaxInt64))
 	case wire.VaultQuery_WALK:
 		page.Pass = c.walk(page.Blocks, limit)
 	case wire.VaultQuery_KEYS:
@@ -64,10 +65,13 @@ func (c Catalog) Query(q *wire.VaultQuery) *wire.VaultPage {
 	return page
 }
 
-func (c Catalog) queued(wanted *wire.VaultBlocks, limit int) (_ *wire.VaultPass, dropped bool) {
+func (c Catalog) queued(wanted *wire.VaultBlocks, limit int, dueNs int64) (_ *wire.VaultPass, dropped bool) {
 	pass, keys, bytes := &wire.VaultPass{}, []wire.BlockKey(nil), uint64(0)
 	kv.Scan(c.Tx, queueKey(c.State.Passed+1), table('q').End(), func(key, value []byte) bool {
 		entry := kv.Decode[wire.VaultEntry](key, value)
+		if entry.TimeNs > dueNs && (bytes >= wire.ObjectBytes || len(keys) >= wire.MaxObjectRecords) {
+			return false
+		}
 		pass.Through, keys, bytes = kv.LastNumber(key), append(keys, wire.SplitKeys(entry.Blocks.Keys)...), bytes+entry.Blocks.Bytes()
 		// Passing an entry costs the shard about what shelving a block does.
 		return len(keys) < limit && bytes < pageBytes && pass.Through-c.State.Passed < budget

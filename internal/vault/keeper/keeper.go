@@ -115,6 +115,12 @@ type work func(context.Context) (advanced bool, _ error)
 
 func (k *Keeper) due(status *wire.VaultPage) (due []work) {
 	s := status.State
+	// Blocks leave as they ripen, and so at the pace of their saves. A point's worth at once would hold up the next ones.
+	queue := &wire.VaultQuery{Kind: wire.VaultQuery_QUEUE, DueNs: status.NowNs - int64(Gather)}
+	hurried := s.Passed < s.Hurried || s.ChangedNs != 0 && s.Point.GetChanges() < s.HurriedChanges
+	if hurried || status.OldestNs > status.NowNs {
+		queue.DueNs = 0
+	}
 	waited := s.Passed < s.Hurried || s.Passed < s.Queued && ripe(status, status.OldestNs)
 	copies := k.cut == nil && k.pointDue(status) || k.follows != nil && k.follows.Copying()
 	if copies { // First, so that one upload serves both the queue and the cut.
@@ -122,14 +128,14 @@ func (k *Keeper) due(status *wire.VaultPage) (due []work) {
 	}
 	if waited || copies || k.cut != nil {
 		due = append(due, func(ctx context.Context) (bool, error) {
-			if !waited && k.cut == nil {
+			if !waited && (k.cut == nil || !hurried && s.QueuedBytes > wire.ObjectBytes) {
 				return false, nil
 			}
-			return k.uploadPage(wire.VaultQuery_QUEUE)(ctx)
+			return k.uploadPage(queue)(ctx)
 		}, k.publish)
 	}
 	if s.Walk != nil {
-		due = append(due, k.uploadPage(wire.VaultQuery_WALK))
+		due = append(due, k.uploadPage(&wire.VaultQuery{Kind: wire.VaultQuery_WALK}))
 	}
 	if s.ToEmpty > 0 {
 		due = append(due, k.empty)

@@ -282,7 +282,7 @@ func TestLargeBlocksStandAloneAndSmallOnesShare(t *testing.T) {
 		}
 		var dealt []uint64
 		for _, object := range deal(blocks) {
-			require.True(t, object.Len() <= wire.MaxObjectRecords && object.Bytes() <= objectBytes)
+			require.True(t, object.Len() <= wire.MaxObjectRecords && object.Bytes() <= wire.ObjectBytes)
 			require.True(t, object.Len() == 1 || slices.Max(object.Lengths) < aloneBytes)
 			for key := range object.All() {
 				dealt = append(dealt, key.Folder)

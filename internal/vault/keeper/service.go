@@ -130,7 +130,7 @@ func (s *Service) keep(ctx context.Context, k *Keeper) {
 			rest = min(2*rest, longestRest)
 		case !more:
 			rest = poll
-			clock.Sleep(ctx, poll)
+			clock.Sleep(ctx, poll/2+rand.N(poll)) // So that keepers do not wake together.
 		}
 	}
 }

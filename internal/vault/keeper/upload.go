@@ -13,8 +13,8 @@ import (
 
 const (
 	// A block of aloneBytes has an object of its own, which is never rewritten. Smaller ones share.
-	aloneBytes, objectBytes = 1 << 20, wire.BlockSize
-	readsAtOnce             = 4 // For each object.
+	aloneBytes  = 1 << 20
+	readsAtOnce = 4 // For each object.
 	// mostUnanswered reads end a page's reading, since each may have taken long.
 	mostUnanswered = 64
 	emptiedAtOnce  = 16
@@ -29,7 +29,7 @@ func deal(blocks *wire.VaultBlocks) (objects []*wire.VaultBlocks) {
 		if length >= aloneBytes || int(length) > room || shared == nil || shared.Len() == wire.MaxObjectRecords {
 			into = &wire.VaultBlocks{}
 			if objects = append(objects, into); length < aloneBytes {
-				shared, room = into, objectBytes
+				shared, room = into, wire.ObjectBytes
 			}
 		}
 		if into.Add(key, length); into == shared {
@@ -39,9 +39,9 @@ func deal(blocks *wire.VaultBlocks) (objects []*wire.VaultBlocks) {
 	return objects
 }
 
-func (k *Keeper) uploadPage(kind wire.VaultQuery_Kind) work {
+func (k *Keeper) uploadPage(q *wire.VaultQuery) work {
 	return func(ctx context.Context) (bool, error) {
-		page, err := k.query(ctx, &wire.VaultQuery{Kind: kind})
+		page, err := k.query(ctx, q)
 		if err != nil || page.Pass.GetThrough() == 0 && page.Pass.GetWalked() == nil {
 			return false, err
 		} else if page.Dropped { // It may have such a block, which will never be uploaded.
