@@ -22,10 +22,14 @@ func (a *Admin) DeletedFolders(ctx context.Context) ([]*wire.Folder, error) {
 // DeleteFolder also removes its quota, which could raise an alarm that nobody can end.
 func (a *Admin) DeleteFolder(ctx context.Context, name string) error {
 	folder, err := a.Meta.Folder(ctx, name)
-	if err == nil {
-		err = a.ChangeAccess(ctx, &wire.AccessStep{Verb: wire.AccessStep_DELETE_FOLDER, Folder: name})
-	}
 	if err != nil {
+		return err
+	}
+	if labels, err := a.LabelNames(ctx, folder); err != nil {
+		return err
+	} else if len(labels) > 0 {
+		return rpc.Errorf(rpc.Exists, "%q has %d labels, such as %q: first remove them by name, with `vouch admin label remove`", name, len(labels), labels[0])
+	} else if err := a.ChangeAccess(ctx, &wire.AccessStep{Verb: wire.AccessStep_DELETE_FOLDER, Folder: name}); err != nil {
 		return err
 	}
 	return a.Meta.ChangeUsage(ctx, &wire.UsageCommand{Folder: folder.Id, Quota: new(uint64)})
@@ -65,6 +69,13 @@ func (a *Admin) freeDeleted(ctx context.Context) (freed collect.Report, _ error)
 	for _, folder := range deleted {
 		if !folder.Expired {
 			continue
+		}
+		labels, err := a.LabelNames(ctx, folder) // Only a restore can have brought any back.
+		if err == nil {
+			err = a.RemoveLabels(ctx, folder, labels)
+		}
+		if err != nil {
+			return freed, err
 		}
 		head, err := a.Head(ctx, folder)
 		if err != nil {

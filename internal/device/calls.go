@@ -170,6 +170,7 @@ func (d *Device) calls() socket.Mux {
 	d.serveBrake(mux)
 	d.serveLocks(mux)
 	d.serveLinks(mux)
+	d.serveLabels(mux)
 	CallWatch.Handle(mux, d.serveWatch)
 	return mux
 }

@@ -39,9 +39,9 @@ func (d *Device) host(core *files.Config) {
 // fileSystem returns what the mount is to call.
 func (d *Device) fileSystem() vfs.FileSystem {
 	if !d.settings.Hosted {
-		return d.core
+		return d.past
 	}
-	d.hosting.files = hosted.New(hosted.Config{Core: d.core, Kernel: d.mount, Device: d.Name(), Folders: d.sharedFolders, Lock: d.locks.Open})
+	d.hosting.files = hosted.New(hosted.Config{Core: d.past, Kernel: d.mount, Device: d.Name(), Folders: d.sharedFolders, Lock: d.locks.Open})
 	return d.hosting.files
 }
 

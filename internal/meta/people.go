@@ -21,6 +21,7 @@ const (
 func (s *Server) registerPeopleCalls(mux *rpc.Mux) {
 	s.registerSignInCalls(mux)
 	s.registerWebCalls(mux)
+	s.registerPastCalls(mux)
 	wire.MetaChangeAccess.Handle(mux, s.changeAccess)
 	wire.MetaListParties.Handle(mux, controlRead(s, control.Parties))
 	wire.MetaParty.Handle(mux, controlRead(s, control.Party))

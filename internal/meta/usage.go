@@ -1,6 +1,7 @@
 package meta
 
 import (
+	"cmp"
 	"context"
 	"sync"
 	"time"
@@ -70,7 +71,7 @@ func (s *Server) untilDone(ctx context.Context, shard, format uint32, command *w
 		if err != nil {
 			return err
 		} else if !result.More {
-			return result.Deferral.Err()
+			return cmp.Or(result.Refusal, result.Deferral.Err())
 		}
 	}
 }

@@ -41,6 +41,8 @@ type ShardCommand struct {
 	Usage          *UsageCommand          `protobuf:"bytes,40,opt,name=usage,proto3" json:"usage,omitempty"`
 	Lock           *LockRequest           `protobuf:"bytes,60,opt,name=lock,proto3" json:"lock,omitempty"`
 	ListDoubts     uint64                 `protobuf:"varint,70,opt,name=list_doubts,json=listDoubts,proto3" json:"list_doubts,omitempty"` // In this folder.
+	Label          *LabelRequest          `protobuf:"bytes,71,opt,name=label,proto3" json:"label,omitempty"`
+	ListDepartures uint64                 `protobuf:"varint,72,opt,name=list_departures,json=listDepartures,proto3" json:"list_departures,omitempty"` // Those of earlier formats, in this folder.
 	Brake          *BrakeRequest          `protobuf:"bytes,80,opt,name=brake,proto3" json:"brake,omitempty"`
 	Vault          *VaultCommand          `protobuf:"bytes,81,opt,name=vault,proto3" json:"vault,omitempty"`
 	Era            uint64                 `protobuf:"varint,90,opt,name=era,proto3" json:"era,omitempty"`                                         // That of the group's log. Each recovery begins a later one.
@@ -176,6 +178,20 @@ func (x *ShardCommand) GetLock() *LockRequest {
 func (x *ShardCommand) GetListDoubts() uint64 {
 	if x != nil {
 		return x.ListDoubts
+	}
+	return 0
+}
+
+func (x *ShardCommand) GetLabel() *LabelRequest {
+	if x != nil {
+		return x.Label
+	}
+	return nil
+}
+
+func (x *ShardCommand) GetListDepartures() uint64 {
+	if x != nil {
+		return x.ListDepartures
 	}
 	return 0
 }
@@ -432,6 +448,7 @@ type FolderState struct {
 	ExpiredTimeNs  int64                  `protobuf:"varint,4,opt,name=expired_time_ns,json=expiredTimeNs,proto3" json:"expired_time_ns,omitempty"`
 	Usage          *Usage                 `protobuf:"bytes,40,opt,name=usage,proto3" json:"usage,omitempty"` // Unset until format 4 touches the folder.
 	Locks          *FolderLocks           `protobuf:"bytes,60,opt,name=locks,proto3" json:"locks,omitempty"` // Unset until the first is taken.
+	Labels         *FolderLabels          `protobuf:"bytes,70,opt,name=labels,proto3" json:"labels,omitempty"`
 	Brakes         *FolderBrakes          `protobuf:"bytes,80,opt,name=brakes,proto3" json:"brakes,omitempty"`
 	Forks          []*Fork                `protobuf:"bytes,90,rep,name=forks,proto3" json:"forks,omitempty"`                                          // Those that a revision has followed, oldest first.
 	PeakNs         int64                  `protobuf:"varint,130,opt,name=peak_ns,json=peakNs,proto3" json:"peak_ns,omitempty"`                        // The latest time from which the clock that dates its revisions has gone back.
@@ -510,6 +527,13 @@ func (x *FolderState) GetUsage() *Usage {
 func (x *FolderState) GetLocks() *FolderLocks {
 	if x != nil {
 		return x.Locks
+	}
+	return nil
+}
+
+func (x *FolderState) GetLabels() *FolderLabels {
+	if x != nil {
+		return x.Labels
 	}
 	return nil
 }
@@ -1526,8 +1550,9 @@ var File_metastate_proto protoreflect.FileDescriptor
 const file_metastate_proto_rawDesc = "" +
 	"\n" +
 	"\x0fmetastate.proto\x12\x05vouch\x1a\vmodel.proto\x1a\vbrake.proto\x1a\n" +
-	"held.proto\x1a\vlocks.proto\x1a\rcontrol.proto\x1a\x0fdecisions.proto\x1a\ffolder.proto\x1a\fpeople.proto\x1a\fsignin.proto\x1a\vpurge.proto\x1a\vshard.proto\x1a\vsites.proto\x1a\vtrust.proto\x1a\vusage.proto\x1a\tweb.proto\x1a\vvault.proto\x1a\n" +
-	"wipe.proto\x1a\vdeeds.proto\"\xfa\x05\n" +
+	"held.proto\x1a\vlocks.proto\x1a\rcontrol.proto\x1a\x0fdecisions.proto\x1a\ffolder.proto\x1a\n" +
+	"past.proto\x1a\fpeople.proto\x1a\fsignin.proto\x1a\vpurge.proto\x1a\vshard.proto\x1a\vsites.proto\x1a\vtrust.proto\x1a\vusage.proto\x1a\tweb.proto\x1a\vvault.proto\x1a\n" +
+	"wipe.proto\x1a\vdeeds.proto\"\xce\x06\n" +
 	"\fShardCommand\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x17\n" +
 	"\atime_ns\x18\x02 \x01(\x03R\x06timeNs\x12,\n" +
@@ -1549,6 +1574,8 @@ const file_metastate_proto_rawDesc = "" +
 	"\x04lock\x18< \x01(\v2\x12.vouch.LockRequestR\x04lock\x12\x1f\n" +
 	"\vlist_doubts\x18F \x01(\x04R\n" +
 	"listDoubts\x12)\n" +
+	"\x05label\x18G \x01(\v2\x13.vouch.LabelRequestR\x05label\x12'\n" +
+	"\x0flist_departures\x18H \x01(\x04R\x0elistDepartures\x12)\n" +
 	"\x05brake\x18P \x01(\v2\x13.vouch.BrakeRequestR\x05brake\x12)\n" +
 	"\x05vault\x18Q \x01(\v2\x13.vouch.VaultCommandR\x05vault\x12\x10\n" +
 	"\x03era\x18Z \x01(\x04R\x03era\x12$\n" +
@@ -1578,7 +1605,7 @@ const file_metastate_proto_rawDesc = "" +
 	"running_ns\x18\t \x01(\x03R\trunningNs\x12'\n" +
 	"\x05vault\x18P \x01(\v2\x11.vouch.VaultStateR\x05vault\x12\x10\n" +
 	"\x03era\x18Z \x01(\x04R\x03era\x12\x12\n" +
-	"\x04fork\x18[ \x01(\x04R\x04fork\"\xb8\x03\n" +
+	"\x04fork\x18[ \x01(\x04R\x04fork\"\xe5\x03\n" +
 	"\vFolderState\x12!\n" +
 	"\x04head\x18\x01 \x01(\v2\r.vouch.CursorR\x04head\x12\x16\n" +
 	"\x06period\x18\x02 \x01(\x04R\x06period\x12'\n" +
@@ -1586,6 +1613,7 @@ const file_metastate_proto_rawDesc = "" +
 	"\x0fexpired_time_ns\x18\x04 \x01(\x03R\rexpiredTimeNs\x12\"\n" +
 	"\x05usage\x18( \x01(\v2\f.vouch.UsageR\x05usage\x12(\n" +
 	"\x05locks\x18< \x01(\v2\x12.vouch.FolderLocksR\x05locks\x12+\n" +
+	"\x06labels\x18F \x01(\v2\x13.vouch.FolderLabelsR\x06labels\x12+\n" +
 	"\x06brakes\x18P \x01(\v2\x13.vouch.FolderBrakesR\x06brakes\x12!\n" +
 	"\x05forks\x18Z \x03(\v2\v.vouch.ForkR\x05forks\x12\x18\n" +
 	"\apeak_ns\x18\x82\x01 \x01(\x03R\x06peakNs\x12\x1b\n" +
@@ -1716,99 +1744,103 @@ var file_metastate_proto_goTypes = []any{
 	(*ShardCommit)(nil),        // 13: vouch.ShardCommit
 	(*UsageCommand)(nil),       // 14: vouch.UsageCommand
 	(*LockRequest)(nil),        // 15: vouch.LockRequest
-	(*BrakeRequest)(nil),       // 16: vouch.BrakeRequest
-	(*VaultCommand)(nil),       // 17: vouch.VaultCommand
-	(*PurgeCommand)(nil),       // 18: vouch.PurgeCommand
-	(*Undoing)(nil),            // 19: vouch.Undoing
-	(*Downloads)(nil),          // 20: vouch.Downloads
-	(*VaultState)(nil),         // 21: vouch.VaultState
-	(*Cursor)(nil),             // 22: vouch.Cursor
-	(*Usage)(nil),              // 23: vouch.Usage
-	(*FolderLocks)(nil),        // 24: vouch.FolderLocks
-	(*FolderBrakes)(nil),       // 25: vouch.FolderBrakes
-	(*Fork)(nil),               // 26: vouch.Fork
-	(*Revision)(nil),           // 27: vouch.Revision
-	(*FirstCommit)(nil),        // 28: vouch.FirstCommit
-	(Outcome_Result)(0),        // 29: vouch.Outcome.Result
-	(*Attributes)(nil),         // 30: vouch.Attributes
-	(*ClusterMap)(nil),         // 31: vouch.ClusterMap
-	(*Change)(nil),             // 32: vouch.Change
-	(*CertificateRequest)(nil), // 33: vouch.CertificateRequest
-	(*IncidentReport)(nil),     // 34: vouch.IncidentReport
-	(*AuditNote)(nil),          // 35: vouch.AuditNote
-	(*MassChanges)(nil),        // 36: vouch.MassChanges
-	(*Sightings)(nil),          // 37: vouch.Sightings
-	(*Restrictions)(nil),       // 38: vouch.Restrictions
-	(*Rollback)(nil),           // 39: vouch.Rollback
-	(*Order)(nil),              // 40: vouch.Order
-	(*Keeping)(nil),            // 41: vouch.Keeping
-	(*HeldFiles)(nil),          // 42: vouch.HeldFiles
-	(*AcceptOrder)(nil),        // 43: vouch.AcceptOrder
-	(*Wipes)(nil),              // 44: vouch.Wipes
-	(*Wipe)(nil),               // 45: vouch.Wipe
-	(*SiteChange)(nil),         // 46: vouch.SiteChange
-	(*AccessChange)(nil),       // 47: vouch.AccessChange
-	(*SignInChange)(nil),       // 48: vouch.SignInChange
-	(*Lapse)(nil),              // 49: vouch.Lapse
-	(*WebChange)(nil),          // 50: vouch.WebChange
-	(*TrustChange)(nil),        // 51: vouch.TrustChange
-	(*Subject)(nil),            // 52: vouch.Subject
-	(*Totals)(nil),             // 53: vouch.Totals
+	(*LabelRequest)(nil),       // 16: vouch.LabelRequest
+	(*BrakeRequest)(nil),       // 17: vouch.BrakeRequest
+	(*VaultCommand)(nil),       // 18: vouch.VaultCommand
+	(*PurgeCommand)(nil),       // 19: vouch.PurgeCommand
+	(*Undoing)(nil),            // 20: vouch.Undoing
+	(*Downloads)(nil),          // 21: vouch.Downloads
+	(*VaultState)(nil),         // 22: vouch.VaultState
+	(*Cursor)(nil),             // 23: vouch.Cursor
+	(*Usage)(nil),              // 24: vouch.Usage
+	(*FolderLocks)(nil),        // 25: vouch.FolderLocks
+	(*FolderLabels)(nil),       // 26: vouch.FolderLabels
+	(*FolderBrakes)(nil),       // 27: vouch.FolderBrakes
+	(*Fork)(nil),               // 28: vouch.Fork
+	(*Revision)(nil),           // 29: vouch.Revision
+	(*FirstCommit)(nil),        // 30: vouch.FirstCommit
+	(Outcome_Result)(0),        // 31: vouch.Outcome.Result
+	(*Attributes)(nil),         // 32: vouch.Attributes
+	(*ClusterMap)(nil),         // 33: vouch.ClusterMap
+	(*Change)(nil),             // 34: vouch.Change
+	(*CertificateRequest)(nil), // 35: vouch.CertificateRequest
+	(*IncidentReport)(nil),     // 36: vouch.IncidentReport
+	(*AuditNote)(nil),          // 37: vouch.AuditNote
+	(*MassChanges)(nil),        // 38: vouch.MassChanges
+	(*Sightings)(nil),          // 39: vouch.Sightings
+	(*Restrictions)(nil),       // 40: vouch.Restrictions
+	(*Rollback)(nil),           // 41: vouch.Rollback
+	(*Order)(nil),              // 42: vouch.Order
+	(*Keeping)(nil),            // 43: vouch.Keeping
+	(*HeldFiles)(nil),          // 44: vouch.HeldFiles
+	(*AcceptOrder)(nil),        // 45: vouch.AcceptOrder
+	(*Wipes)(nil),              // 46: vouch.Wipes
+	(*Wipe)(nil),               // 47: vouch.Wipe
+	(*SiteChange)(nil),         // 48: vouch.SiteChange
+	(*AccessChange)(nil),       // 49: vouch.AccessChange
+	(*SignInChange)(nil),       // 50: vouch.SignInChange
+	(*Lapse)(nil),              // 51: vouch.Lapse
+	(*WebChange)(nil),          // 52: vouch.WebChange
+	(*TrustChange)(nil),        // 53: vouch.TrustChange
+	(*Subject)(nil),            // 54: vouch.Subject
+	(*Totals)(nil),             // 55: vouch.Totals
 }
 var file_metastate_proto_depIdxs = []int32{
 	13, // 0: vouch.ShardCommand.commits:type_name -> vouch.ShardCommit
 	1,  // 1: vouch.ShardCommand.scouting:type_name -> vouch.Scouting
 	14, // 2: vouch.ShardCommand.usage:type_name -> vouch.UsageCommand
 	15, // 3: vouch.ShardCommand.lock:type_name -> vouch.LockRequest
-	16, // 4: vouch.ShardCommand.brake:type_name -> vouch.BrakeRequest
-	17, // 5: vouch.ShardCommand.vault:type_name -> vouch.VaultCommand
-	18, // 6: vouch.ShardCommand.purge:type_name -> vouch.PurgeCommand
-	19, // 7: vouch.ShardCommand.undoing:type_name -> vouch.Undoing
-	20, // 8: vouch.ShardCommand.downloads:type_name -> vouch.Downloads
-	12, // 9: vouch.Scouting.found:type_name -> vouch.Scouting.Found
-	21, // 10: vouch.ShardState.vault:type_name -> vouch.VaultState
-	22, // 11: vouch.FolderState.head:type_name -> vouch.Cursor
-	22, // 12: vouch.FolderState.expired:type_name -> vouch.Cursor
-	23, // 13: vouch.FolderState.usage:type_name -> vouch.Usage
-	24, // 14: vouch.FolderState.locks:type_name -> vouch.FolderLocks
-	25, // 15: vouch.FolderState.brakes:type_name -> vouch.FolderBrakes
-	26, // 16: vouch.FolderState.forks:type_name -> vouch.Fork
-	27, // 17: vouch.LogEntry.revision:type_name -> vouch.Revision
-	7,  // 18: vouch.TreeNode.moves:type_name -> vouch.Moves
-	28, // 19: vouch.Moves.resent:type_name -> vouch.FirstCommit
-	7,  // 20: vouch.Moves.fresh:type_name -> vouch.Moves
-	29, // 21: vouch.Memo.result:type_name -> vouch.Outcome.Result
-	30, // 22: vouch.Memo.had:type_name -> vouch.Attributes
-	31, // 23: vouch.ControlCommand.found:type_name -> vouch.ClusterMap
-	32, // 24: vouch.ControlCommand.change:type_name -> vouch.Change
-	33, // 25: vouch.ControlCommand.certify:type_name -> vouch.CertificateRequest
-	34, // 26: vouch.ControlCommand.incidents:type_name -> vouch.IncidentReport
-	35, // 27: vouch.ControlCommand.note:type_name -> vouch.AuditNote
-	36, // 28: vouch.ControlCommand.mass_changes:type_name -> vouch.MassChanges
-	37, // 29: vouch.ControlCommand.sightings:type_name -> vouch.Sightings
-	10, // 30: vouch.ControlCommand.recovery:type_name -> vouch.Recovery
-	38, // 31: vouch.ControlCommand.reimpose:type_name -> vouch.Restrictions
-	39, // 32: vouch.ControlCommand.rollback:type_name -> vouch.Rollback
-	40, // 33: vouch.ControlCommand.order:type_name -> vouch.Order
-	41, // 34: vouch.ControlCommand.kept:type_name -> vouch.Keeping
-	42, // 35: vouch.ControlCommand.held:type_name -> vouch.HeldFiles
-	43, // 36: vouch.ControlCommand.accept:type_name -> vouch.AcceptOrder
-	44, // 37: vouch.ControlCommand.wipes:type_name -> vouch.Wipes
-	45, // 38: vouch.ControlCommand.wiped:type_name -> vouch.Wipe
-	46, // 39: vouch.ControlCommand.sites:type_name -> vouch.SiteChange
-	47, // 40: vouch.ControlCommand.access:type_name -> vouch.AccessChange
-	48, // 41: vouch.ControlCommand.sign_in:type_name -> vouch.SignInChange
-	49, // 42: vouch.ControlCommand.lapse:type_name -> vouch.Lapse
-	50, // 43: vouch.ControlCommand.web:type_name -> vouch.WebChange
-	51, // 44: vouch.ControlCommand.trust:type_name -> vouch.TrustChange
-	52, // 45: vouch.ControlCommand.caller:type_name -> vouch.Subject
-	31, // 46: vouch.Recovery.map:type_name -> vouch.ClusterMap
-	53, // 47: vouch.ControlState.totals:type_name -> vouch.Totals
-	48, // [48:48] is the sub-list for method output_type
-	48, // [48:48] is the sub-list for method input_type
-	48, // [48:48] is the sub-list for extension type_name
-	48, // [48:48] is the sub-list for extension extendee
-	0,  // [0:48] is the sub-list for field type_name
+	16, // 4: vouch.ShardCommand.label:type_name -> vouch.LabelRequest
+	17, // 5: vouch.ShardCommand.brake:type_name -> vouch.BrakeRequest
+	18, // 6: vouch.ShardCommand.vault:type_name -> vouch.VaultCommand
+	19, // 7: vouch.ShardCommand.purge:type_name -> vouch.PurgeCommand
+	20, // 8: vouch.ShardCommand.undoing:type_name -> vouch.Undoing
+	21, // 9: vouch.ShardCommand.downloads:type_name -> vouch.Downloads
+	12, // 10: vouch.Scouting.found:type_name -> vouch.Scouting.Found
+	22, // 11: vouch.ShardState.vault:type_name -> vouch.VaultState
+	23, // 12: vouch.FolderState.head:type_name -> vouch.Cursor
+	23, // 13: vouch.FolderState.expired:type_name -> vouch.Cursor
+	24, // 14: vouch.FolderState.usage:type_name -> vouch.Usage
+	25, // 15: vouch.FolderState.locks:type_name -> vouch.FolderLocks
+	26, // 16: vouch.FolderState.labels:type_name -> vouch.FolderLabels
+	27, // 17: vouch.FolderState.brakes:type_name -> vouch.FolderBrakes
+	28, // 18: vouch.FolderState.forks:type_name -> vouch.Fork
+	29, // 19: vouch.LogEntry.revision:type_name -> vouch.Revision
+	7,  // 20: vouch.TreeNode.moves:type_name -> vouch.Moves
+	30, // 21: vouch.Moves.resent:type_name -> vouch.FirstCommit
+	7,  // 22: vouch.Moves.fresh:type_name -> vouch.Moves
+	31, // 23: vouch.Memo.result:type_name -> vouch.Outcome.Result
+	32, // 24: vouch.Memo.had:type_name -> vouch.Attributes
+	33, // 25: vouch.ControlCommand.found:type_name -> vouch.ClusterMap
+	34, // 26: vouch.ControlCommand.change:type_name -> vouch.Change
+	35, // 27: vouch.ControlCommand.certify:type_name -> vouch.CertificateRequest
+	36, // 28: vouch.ControlCommand.incidents:type_name -> vouch.IncidentReport
+	37, // 29: vouch.ControlCommand.note:type_name -> vouch.AuditNote
+	38, // 30: vouch.ControlCommand.mass_changes:type_name -> vouch.MassChanges
+	39, // 31: vouch.ControlCommand.sightings:type_name -> vouch.Sightings
+	10, // 32: vouch.ControlCommand.recovery:type_name -> vouch.Recovery
+	40, // 33: vouch.ControlCommand.reimpose:type_name -> vouch.Restrictions
+	41, // 34: vouch.ControlCommand.rollback:type_name -> vouch.Rollback
+	42, // 35: vouch.ControlCommand.order:type_name -> vouch.Order
+	43, // 36: vouch.ControlCommand.kept:type_name -> vouch.Keeping
+	44, // 37: vouch.ControlCommand.held:type_name -> vouch.HeldFiles
+	45, // 38: vouch.ControlCommand.accept:type_name -> vouch.AcceptOrder
+	46, // 39: vouch.ControlCommand.wipes:type_name -> vouch.Wipes
+	47, // 40: vouch.ControlCommand.wiped:type_name -> vouch.Wipe
+	48, // 41: vouch.ControlCommand.sites:type_name -> vouch.SiteChange
+	49, // 42: vouch.ControlCommand.access:type_name -> vouch.AccessChange
+	50, // 43: vouch.ControlCommand.sign_in:type_name -> vouch.SignInChange
+	51, // 44: vouch.ControlCommand.lapse:type_name -> vouch.Lapse
+	52, // 45: vouch.ControlCommand.web:type_name -> vouch.WebChange
+	53, // 46: vouch.ControlCommand.trust:type_name -> vouch.TrustChange
+	54, // 47: vouch.ControlCommand.caller:type_name -> vouch.Subject
+	33, // 48: vouch.Recovery.map:type_name -> vouch.ClusterMap
+	55, // 49: vouch.ControlState.totals:type_name -> vouch.Totals
+	50, // [50:50] is the sub-list for method output_type
+	50, // [50:50] is the sub-list for method input_type
+	50, // [50:50] is the sub-list for extension type_name
+	50, // [50:50] is the sub-list for extension extendee
+	0,  // [0:50] is the sub-list for field type_name
 }
 
 func init() { file_metastate_proto_init() }
@@ -1823,6 +1855,7 @@ func file_metastate_proto_init() {
 	file_control_proto_init()
 	file_decisions_proto_init()
 	file_folder_proto_init()
+	file_past_proto_init()
 	file_people_proto_init()
 	file_signin_proto_init()
 	file_purge_proto_init()

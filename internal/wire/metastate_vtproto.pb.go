@@ -39,6 +39,8 @@ func (m *ShardCommand) CloneVT() *ShardCommand {
 	r.Usage = m.Usage.CloneVT()
 	r.Lock = m.Lock.CloneVT()
 	r.ListDoubts = m.ListDoubts
+	r.Label = m.Label.CloneVT()
+	r.ListDepartures = m.ListDepartures
 	r.Brake = m.Brake.CloneVT()
 	r.Vault = m.Vault.CloneVT()
 	r.Era = m.Era
@@ -168,6 +170,7 @@ func (m *FolderState) CloneVT() *FolderState {
 	r.ExpiredTimeNs = m.ExpiredTimeNs
 	r.Usage = m.Usage.CloneVT()
 	r.Locks = m.Locks.CloneVT()
+	r.Labels = m.Labels.CloneVT()
 	r.Brakes = m.Brakes.CloneVT()
 	r.PeakNs = m.PeakNs
 	r.Recalled = m.Recalled
@@ -478,6 +481,12 @@ func (this *ShardCommand) EqualVT(that *ShardCommand) bool {
 	if this.ListDoubts != that.ListDoubts {
 		return false
 	}
+	if !this.Label.EqualVT(that.Label) {
+		return false
+	}
+	if this.ListDepartures != that.ListDepartures {
+		return false
+	}
 	if !this.Brake.EqualVT(that.Brake) {
 		return false
 	}
@@ -661,6 +670,9 @@ func (this *FolderState) EqualVT(that *FolderState) bool {
 		return false
 	}
 	if this.DeparturesFrom != that.DeparturesFrom {
+		return false
+	}
+	if !this.Labels.EqualVT(that.Labels) {
 		return false
 	}
 	if !this.Brakes.EqualVT(that.Brakes) {
@@ -1184,6 +1196,25 @@ func (m *ShardCommand) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x82
 	}
+	if m.ListDepartures != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ListDepartures))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xc0
+	}
+	if m.Label != nil {
+		size, err := m.Label.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xba
+	}
 	if m.ListDoubts != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ListDoubts))
 		i--
@@ -1594,6 +1625,18 @@ func (m *FolderState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x5
 		i--
 		dAtA[i] = 0x82
+	}
+	if m.Labels != nil {
+		size, err := m.Labels.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb2
 	}
 	if m.DeparturesFrom != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DeparturesFrom))
@@ -2673,6 +2716,13 @@ func (m *ShardCommand) SizeVT() (n int) {
 	if m.ListDoubts != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ListDoubts))
 	}
+	if m.Label != nil {
+		l = m.Label.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.ListDepartures != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ListDepartures))
+	}
 	if m.Brake != nil {
 		l = m.Brake.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -2824,6 +2874,10 @@ func (m *FolderState) SizeVT() (n int) {
 	}
 	if m.DeparturesFrom != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.DeparturesFrom))
+	}
+	if m.Labels != nil {
+		l = m.Labels.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.Brakes != nil {
 		l = m.Brakes.SizeVT()
@@ -3556,6 +3610,61 @@ func (m *ShardCommand) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ListDoubts |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 71:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Label", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Label == nil {
+				m.Label = &LabelRequest{}
+			}
+			if err := m.Label.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 72:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ListDepartures", wireType)
+			}
+			m.ListDepartures = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ListDepartures |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -4597,6 +4706,42 @@ func (m *FolderState) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 70:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Labels", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Labels == nil {
+				m.Labels = &FolderLabels{}
+			}
+			if err := m.Labels.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		case 80:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Brakes", wireType)
@@ -7634,6 +7779,61 @@ func (m *ShardCommand) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 71:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Label", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Label == nil {
+				m.Label = &LabelRequest{}
+			}
+			if err := m.Label.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 72:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ListDepartures", wireType)
+			}
+			m.ListDepartures = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ListDepartures |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 80:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Brake", wireType)
@@ -8659,6 +8859,42 @@ func (m *FolderState) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 70:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Labels", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Labels == nil {
+				m.Labels = &FolderLabels{}
+			}
+			if err := m.Labels.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		case 80:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Brakes", wireType)

@@ -90,21 +90,26 @@ func BenchmarkWebDownload(b *testing.B) {
 	b.ReportMetric(float64(b.N)*size/1e6/byGateway.Seconds(), "gateway-MB/s")
 }
 
-func BenchmarkWebLargeDirectory(b *testing.B) {
-	s := startSite(b, 0)
-	ana, address := s.signIn("ana"), s.address+"/f/shared/frames"
-	ana.ask(200, http.MethodPut, address+"/first", string(make([]byte, 8192)))
+// addFrames puts copies of frames/first beside it.
+func (s site) addFrames(count int) {
 	gateway, folder, first := s.rawDevice("frames/first")
-	for batch := range 100 {
+	for batch := range count / 1000 {
 		request := &wire.CommitRequest{Folder: folder, Inherited: first.Content.Hashes}
 		for i := batch * 1000; len(request.Ops) < 1000; i++ {
 			place := &wire.Place{Directory: first.Place.Directory, Name: fmt.Appendf(nil, "frame.%06d.exr", i)}
 			request.Ops = append(request.Ops, &wire.Op{Id: fmt.Appendf(nil, "%016d", i), File: wire.CopyID(place.Name, 0), Place: place, Content: first.Content})
 		}
-		reply, err := gateway.SendCommit(b.Context(), request)
-		require.NoError(b, err)
-		require.Equal(b, wire.Outcome_APPLIED, reply.Outcomes[0].Result)
+		reply, err := gateway.SendCommit(s.t.Context(), request)
+		require.NoError(s.t, err)
+		require.Equal(s.t, wire.Outcome_APPLIED, reply.Outcomes[0].Result)
 	}
+}
+
+func BenchmarkWebLargeDirectory(b *testing.B) {
+	s := startSite(b, 0)
+	ana, address := s.signIn("ana"), s.address+"/f/shared/frames"
+	ana.ask(200, http.MethodPut, address+"/first", string(make([]byte, 8192)))
+	s.addFrames(100_000)
 	for b.Loop() {
 		ana.drain(address)
 	}

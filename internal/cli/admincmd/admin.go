@@ -32,6 +32,7 @@ func Command() *cobra.Command {
 		group("device", "Enrol, list, freeze and revoke devices, and deal with their alarms", deviceCommands()...),
 		group("site", "Name offices, so that a large file enters each once", siteCommands()...),
 		group("link", "List and end the links that people have shared", linkCommands()...),
+		group("label", "List and remove the labels that keep folders' earlier states", labelCommands()...),
 		group("lock", "List and break locks on files", lockCommands()...),
 		vaultCommand(), purgeCommand(), gcCommand(), fsckCommand(), consoleCommand(), webCommand(), signInCommand(), auditCommand(), activityCommand(), authorityCommand(),
 	)

@@ -80,7 +80,7 @@ func dropHistoryCommand() *cobra.Command {
 	return dropping(false, &cobra.Command{
 		Use: "drop-history FOLDER", Short: "Free the room that a folder's earlier revisions and deleted files take",
 		Long: "Free the room that a folder's earlier revisions and deleted files take, however new they are.\n" +
-			"They can never be restored or rewound to again. The current files stay.",
+			"They can never be restored or rewound to again. The current files stay, and so does what labels keep.",
 		Example: "  vouch admin folder drop-history scratch",
 	})
 }
@@ -132,6 +132,9 @@ func dropping(empty bool, cmd *cobra.Command) *cobra.Command {
 			err = cliutil.PrintJSON(cmd.OutOrStdout(), done)
 		} else {
 			_, err = fmt.Fprintf(cmd.OutOrStdout(), "Dropped %s of history. The block servers freed %s.\n", humanize.IBytes(done.DroppedBytes), humanize.IBytes(done.FreedBytes))
+		}
+		if labels, _ := admin.LabelNames(ctx, folder); len(labels) > 0 { // The order stands whether or not this is said.
+			cmd.PrintErrf("%d labels, such as %q, keep what they name until `vouch admin label remove`.\n", len(labels), labels[0])
 		}
 		if done.Left > 0 {
 			err = errors.Join(err, fmt.Errorf("%d files and directories are left, because they were locked or changed meanwhile", done.Left))

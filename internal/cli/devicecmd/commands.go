@@ -21,7 +21,7 @@ func Commands() []*cobra.Command {
 	commands := []*cobra.Command{
 		enrolCommand(), runCommand(), keepCommand(),
 		statusCommand(), waitCommand(), pauseCommand(), resumeCommand(), limitCommand(), doctorCommand(), notifyCommand(),
-		logCommand(), catCommand(), restoreCommand(), rewindCommand(), conflictsCommand(),
+		logCommand(), catCommand(), restoreCommand(), rewindCommand(), labelCommand(), conflictsCommand(),
 		acceptCommand(), approveCommand(), discardCommand(), scrubCommand(), quarantineCommand(),
 		pinCommand(), unpinCommand(), evictCommand(), forgetCommand(), usageCommand(), ignoredCommand(), folderUsageCommand(),
 		lockCommand(), unlockCommand(), locksCommand(), watchCommand(), linkCommand(),

@@ -68,6 +68,10 @@ func Apply(tx kv.Tx, command *wire.ShardCommand) (_ *Result, err error) {
 		s.keepDownloads(command.Downloads, command.TimeNs)
 	case command.ListDoubts != 0:
 		s.listEarlierDoubts(command.ListDoubts)
+	case command.Label != nil:
+		s.changeLabels(command.Label, command.TimeNs)
+	case command.ListDepartures != 0:
+		s.listEarlierDepartures(command.ListDepartures)
 	case command.Undoing != nil:
 		s.keepUndoing(command.Undoing)
 	case command.Brake != nil:

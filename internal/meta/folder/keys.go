@@ -15,6 +15,9 @@
 //	c folder file copy         a conflict copy of the file
 //	m folder file              a living file whose newest revision is doubted
 //	N folder                   how much of the log has been searched for those of earlier formats
+//	x folder name              Label
+//	y folder seq name          a label at that position
+//	k folder seq               the revision that this one replaced, which expiry has left to a label
 //	o folder id                Memo, for an op or a revision
 //	b folder hash              how many runs of retained revisions name the block, its length, and its location in the vault
 //	u folder hash              Upload: a block admitted ahead of its commit
@@ -55,6 +58,9 @@ const (
 	copyTag      = 'c'
 	doubtedTag   = 'm'
 	searchedTag  = 'N'
+	labelTag     = 'x'
+	labelledTag  = 'y'
+	keptTag      = 'k'
 	memoTag      = 'o'
 	blockTag     = 'b'
 	uploadTag    = 'u'

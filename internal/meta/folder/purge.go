@@ -88,7 +88,7 @@ func (e *expiry) blankChain(v view, usage *wire.Usage, head *wire.Revision) (don
 		}
 		r := entry.Revision
 		r.Attributes = nil
-		e.drop(v, usage, r, next)
+		e.drop(v, usage, nil, r, next)
 		entry.Look, entry.Revision = 0, &wire.Revision{
 			Seq: seq, Id: r.Id, Parent: r.Parent, File: r.File, Kind: r.Kind, Place: r.Place, Device: r.Device, User: r.User, TimeNs: r.TimeNs, SavedNs: r.SavedNs, Fork: r.Fork,
 			Deleted: true, Purge: &wire.Purge{File: r.File},

@@ -160,10 +160,15 @@ func Snapshot(r kv.Reader, request *wire.SnapshotRequest) (_ *wire.SnapshotReply
 }
 
 // asOf returns the revision that a file had at a retained position, or nil.
-func (v view) asOf(file uint64, node *wire.TreeNode, seq uint64) (r *wire.Revision) {
+func (v view) asOf(file uint64, node *wire.TreeNode, seq uint64) *wire.Revision {
 	if node.Seq <= seq {
 		return v.entry(node.Seq).Revision
 	}
+	return v.lastInChain(file, seq)
+}
+
+// lastInChain returns the last replaced revision of a file up to a position, or nil.
+func (v view) lastInChain(file, seq uint64) (r *wire.Revision) {
 	kv.ScanBack(v, v.chainKey(file), v.chainKey(file).Number(seq+1), func(key, _ []byte) bool {
 		r = v.entry(kv.LastNumber(key)).Revision
 		return false

@@ -145,7 +145,7 @@ func (e *expiry) log(v view) (done bool) {
 
 // advance passes the entries that are due. Passing one expires the revision that it replaced.
 func (e *expiry) advance(v view, state *wire.FolderState, due func(*wire.LogEntry) bool) (done bool) {
-	if !e.count(v, state.Usage) {
+	if !e.count(v, state.Usage) || !e.sweep(v, state) {
 		return false
 	}
 	for state.Expired.Seq < state.Head.Seq {
@@ -158,32 +158,39 @@ func (e *expiry) advance(v view, state *wire.FolderState, due func(*wire.LogEntr
 		}
 		r := entry.Revision
 		if entry.Replaces != 0 {
-			e.drop(v, state.Usage, v.entry(entry.Replaces).Revision, r)
-		}
-		// A deleted directory is kept for good: a device that has been away for
-		// a year may still put a file in it.
-		if r.Deleted && !isDirectory(r) {
-			if _, node := v.node(r.File); node.Seq == r.Seq {
-				e.drop(v, state.Usage, r, nil)
-				e.tx.Delete(v.nodeKey(r.File))
-				e.tx.Delete(v.placeKey(r))
-				e.tx.Delete(v.copiesKey(r.ConflictOf).Number(r.File))
+			if old := v.entry(entry.Replaces).Revision; !e.spare(v, state, old, r) {
+				e.drop(v, state.Usage, v.keptBefore(state, old), old, r)
 			}
 		}
+		e.forgetDeleted(v, state, r)
 		state.Expired, state.ExpiredTimeNs = &wire.Cursor{Seq: r.Seq, Revision: r.Id}, r.TimeNs
 	}
 	return true
 }
 
-func (e *expiry) drop(v view, usage *wire.Usage, old, next *wire.Revision) {
+// forgetDeleted takes a revision that expiry has passed. If that is a deletion and all that is left of its file, the file goes.
+// A deleted directory is kept for good: a device that has been away for a year may still put a file in it.
+func (e *expiry) forgetDeleted(v view, state *wire.FolderState, r *wire.Revision) {
+	if !r.Deleted || isDirectory(r) {
+		return
+	} else if _, node := v.node(r.File); node.Seq == r.Seq && v.keptBefore(state, r) == nil {
+		e.drop(v, state.Usage, nil, r, nil)
+		e.tx.Delete(v.nodeKey(r.File))
+		e.tx.Delete(v.placeKey(r))
+		e.tx.Delete(v.copiesKey(r.ConflictOf).Number(r.File))
+	}
+}
+
+// drop takes a revision from between its retained neighbours, which may be nil. Only a label keeps an earlier one.
+func (e *expiry) drop(v view, usage *wire.Usage, earlier, old, next *wire.Revision) {
 	e.tx.Delete(v.logKey(old.Seq))
 	if old.User != "" {
 		e.tx.Delete(v.authorKey(old))
 	}
 	e.dropMemo(v, old)
-	e.dropDeparture(v, old, next)
+	e.dropDeparture(v, earlier, old, next)
 	e.tx.Delete(v.chainKey(old.File).Number(old.Seq))
-	for _, hash := range subtract(old.Content.GetHashes(), next.GetContent().GetHashes()) {
+	for _, hash := range endedRuns(earlier, old, next) {
 		e.budget--
 		switch b := v.block(hash); b.references {
 		case 0:

@@ -28,9 +28,20 @@ func (w *writer) noteDeparture(previous, next *wire.Revision) {
 	}
 }
 
-func (e *expiry) dropDeparture(v view, old, next *wire.Revision) {
-	if e.format >= formats.Departures && next != nil && !old.Place.EqualVT(next.Place) {
+// dropDeparture leaves an earlier revision listed just if the one that now follows it has another name.
+func (e *expiry) dropDeparture(v view, earlier, old, next *wire.Revision) {
+	if e.format < formats.Departures || next == nil {
+		return
+	}
+	if !old.Place.EqualVT(next.Place) {
 		e.tx.Delete(v.departuresKey(old.Place).Number(old.Seq))
+	}
+	if earlier == nil {
+		return
+	} else if key := v.departuresKey(earlier.Place).Number(earlier.Seq); earlier.Place.EqualVT(next.Place) {
+		e.tx.Delete(key)
+	} else {
+		e.tx.Set(key, number(earlier.File))
 	}
 }
 

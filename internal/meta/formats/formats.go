@@ -68,6 +68,8 @@ const (
 	DoubtLists  = 8 // A folder lists its doubted files.
 	Approvals   = 8 // A brake remembers its last approval through later stops.
 	RewindTimes = 8 // A file whose content a rewind replaces gets the time of that.
+	Labels      = 8 // A label keeps the revisions that were current at its position.
+	Layers      = 8 // A block can be retained as a base and layers.
 	RisingTimes = 8 // Commits that pass each other on their way are dated in the log's order.
 )
 

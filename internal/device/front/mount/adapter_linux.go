@@ -8,6 +8,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"syscall"
+	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
@@ -95,7 +96,9 @@ func (a *adapter) entry(out *fuse.EntryOut, directory uint64, name string, attr 
 	if err == nil {
 		a.known.Found(nodeOf(directory), name, attr, 1)
 		out.NodeId, out.Attr = uint64(numberIn(directory, name, attr)), a.attr(attr)
-		out.SetEntryTimeout(a.names.present)
+		if out.SetEntryTimeout(a.names.present); attr.Node.IsPast() {
+			out.SetEntryTimeout(time.Second)
+		}
 		if out.SetAttrTimeout(cacheFor); attr.Links > 1 || attr.PerProgram || isAlias(directory) {
 			out.SetEntryTimeout(0) // Only a lookup asks whether the name matters.
 		}
@@ -297,7 +300,7 @@ func (a *adapter) OpenDir(<-chan struct{}, *fuse.OpenIn, *fuse.OpenOut) fuse.Sta
 
 func (a *adapter) ReadDirPlus(_ <-chan struct{}, in *fuse.ReadIn, out *fuse.DirEntryList) fuse.Status {
 	expected := a.notices.isExpected(in.NodeId)
-	if expected { // The kernel keeps a listing only if it has every page of it when the last, empty answer comes.
+	if expected || nodeOf(in.NodeId).IsPast() { // The kernel keeps a listing only if it has every page of it when the last, empty answer comes.
 		defer a.send(notice{node: vfs.Node(in.NodeId)}.encode())
 	}
 	dots := []string{".", ".."} // The core leaves their cookies, 1 and 2, unused.
