@@ -80,3 +80,18 @@ func TestALockOnANewNameIgnoresCaseOnAShare(t *testing.T) {
 	_, status = ana.try("rename", "other", "COVER.psd")
 	require.NotZero(t, status)
 }
+
+func TestAShareOpensThePast(t *testing.T) {
+	t.Parallel()
+	h := start(t, "ana")
+	h.save("cover.psd", "then")
+	h.colleague.Run("label", "add", h.colleague.Path(""), "v1").OK()
+	h.save("cover.psd", "now", "ana")
+	ana := h.connect("ana")
+	require.Equal(t, "v1", ana.do("list", ".vouchpast"))
+	require.Equal(t, "cover.psd", ana.do("list", `.vouchpast\v1`))
+	require.Equal(t, "then", ana.do("load", `.vouchpast\v1\cover.psd`))
+	ana.fails(notFound, "load", `.vouchpast\v1\absent`)
+	_, status := ana.try("save", `.vouchpast\v1\cover.psd`, "changed")
+	require.NotZero(t, status)
+}
