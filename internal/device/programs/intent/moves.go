@@ -151,7 +151,7 @@ func (j *Judge) carryKnowledge(p Process, directory tree.File, place *wire.Place
 		}
 		if stale && deletes && place == e.Place && j.Delete(p, e) {
 			if undo(e.Key); !j.IsFinishing(directory.Key) { // It comes back with the file, but its program may be about to make it anew.
-				j.keepName(directory.Key, mover)
+				j.keepName(directory, mover)
 			}
 			continue
 		}

@@ -1,7 +1,9 @@
 package intent
 
 import (
+	"context"
 	"maps"
+	"slices"
 	"time"
 
 	"vouch/internal/clock"
@@ -9,6 +11,7 @@ import (
 	"vouch/internal/device/rules/settle"
 	"vouch/internal/device/rules/timings"
 	"vouch/internal/device/tree"
+	"vouch/internal/wire"
 )
 
 // An office program keeps its document open, and opens the name again in the course of each save.
@@ -17,7 +20,7 @@ import (
 const officeSaveTime = 10 * time.Second
 
 type office struct {
-	finishing map[tree.Key]int // Saves whose programs may still be at work on the name.
+	finishing map[tree.Key][]*keeping // Saves whose programs may still be at work on the name.
 	saving    map[officeSave]time.Time
 }
 
@@ -26,36 +29,88 @@ type officeSave struct {
 	file    tree.Key
 }
 
-func newOffice() office { return office{map[tree.Key]int{}, map[officeSave]time.Time{}} }
+func newOffice() office {
+	return office{map[tree.Key][]*keeping{}, map[officeSave]time.Time{}}
+}
 
 // IsFinishing reports a name that sync must leave as it is, since a program may still be at work on it.
-func (j *Judge) IsFinishing(k tree.Key) bool { return j.finishing[k] > 0 }
+func (j *Judge) IsFinishing(k tree.Key) bool { return len(j.finishing[k]) > 0 }
 
 // letSaveFinish keeps the name of a save that may lose a race. An office program opens
 // what it has just saved again, and cannot save any more if it finds another document there.
 func (j *Judge) letSaveFinish(e tree.File, program *seen.Program) {
 	if e.Unsent != nil && e.Place != nil && (e.Unsent.Parent != nil || j.isOpenInOffice(e)) {
-		j.keepName(e.Key, program)
+		j.keepName(e, program)
 	}
 }
 
+// keeping is a program's claim on a name.
+type keeping struct {
+	yieldsAt time.Time // From then on it holds up no colleague's later change.
+	end      context.CancelFunc
+	ended    chan struct{}
+}
+
 // keepName keeps sync from an entry's name until a program's job is over.
-func (j *Judge) keepName(k tree.Key, program *seen.Program) {
-	lineage := program.Lineage()
-	j.finishing[k]++
+func (j *Judge) keepName(e tree.File, program *seen.Program) {
+	k, lineage, patience := e.Key, program.Lineage(), timings.Yield
+	if j.isOpenInOffice(e) {
+		patience = timings.LostRace
+	}
+	ctx, end := context.WithCancel(j.core.Context())
+	kept := &keeping{time.Now().Add(patience), end, make(chan struct{})}
+	j.finishing[k] = append(j.finishing[k], kept)
 	j.core.Spawn(func() {
+		defer close(kept.ended)
+		defer end()
 		var waited time.Duration
-		for left := timings.ShortStep; left > 0 && clock.Sleep(j.core.Context(), left); {
+		for left := timings.ShortStep; left > 0 && clock.Sleep(ctx, left); {
 			waited += left
 			left = settle.NameKept(seen.NewJobs(j.cfg.Processes.Describe).Of(lineage), waited)
 		}
 		j.core.Locked(func() {
-			if j.finishing[k]--; j.finishing[k] == 0 {
+			if j.finishing[k] = slices.DeleteFunc(j.finishing[k], func(other *keeping) bool { return other == kept }); len(j.finishing[k]) == 0 {
 				delete(j.finishing, k)
 			}
 			j.core.Revisit(k)
 		})
 	})
+}
+
+// YieldNames runs before an update is learnt, since any of its changes may be a marker.
+// It returns once no save that has lost keeps the winner from its name. The core is not locked.
+func (j *Judge) YieldNames(update *wire.Update) {
+	var ahead []*keeping
+	j.core.Locked(func() {
+		for k, kept := range j.finishing {
+			if k.Folder.Id == update.Folder && j.wouldBePassed(j.core.Get(k), update.Revisions) {
+				ahead = append(ahead, kept...)
+			}
+		}
+	})
+	for _, kept := range ahead {
+		timer := time.AfterFunc(time.Until(kept.yieldsAt), kept.end)
+		select {
+		case <-kept.ended:
+		case <-j.core.Context().Done():
+		}
+		timer.Stop()
+	}
+}
+
+// wouldBePassed reports a save that hides a colleague's, while some revisions bring a colleague's change to another name.
+func (j *Judge) wouldBePassed(e tree.File, revisions []*wire.Revision) bool {
+	if !e.Exists() || e.IsDir() {
+		return false
+	}
+	hides, passes := e.Unsent.GetParent() != nil || !j.followsRemote(e), false
+	for _, r := range revisions {
+		if r.Device != j.cfg.Device {
+			isRival := r.File == e.ID || r.Place.EqualVT(e.Place)
+			hides, passes = hides || isRival, passes || !isRival
+		}
+	}
+	return hides && passes
 }
 
 // isOpenInOffice reports whether LibreOffice's lock lies beside a file. Any save of

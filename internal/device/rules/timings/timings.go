@@ -44,6 +44,8 @@ const (
 	UnpackingPrivate = time.Minute
 	// LostRace is the longest that a save which has lost a race keeps its name.
 	LostRace = 2 * time.Second
+	// Yield is the same if a colleague's later change waits for that, unless the file is open in an office program.
+	Yield = 100 * time.Millisecond
 )
 
 // How long a copied database awaits its journal, by package database.
