@@ -8,4 +8,4 @@
 - **Rejected:** keeping the save queued until its base returns. The author may never connect, and it would hold up the folder.
 - **Cost:** the save needs a person's command. A recipe takes 43 bytes for each block of the file, and 7 KB for each changed one.
 - **Tests:** `TestAFragmentIsCompletedFromTheServers`, `issues/last-good-copies/edit-set-aside-on-a-crowded-disk-cannot-be-restored`, `issues/resending-after-a-restore/restore-gives-up-an-offline-edit-before-its-base-is-back`.
-- **Open:** a restart between the applying and the setting aside loses that recipe: `TestAnEditThatIsSetAsideAfterARestartCanBeCompleted`. A restart before the device connects does no harm.
+- **A restart between the applying and the setting aside lost that recipe.** Such a save is now not applied while its file has ops, so the journal of drafts keeps what the recipe is made from. Storing the recipe beside the body would have been one more file to tidy. `TestAnEditThatIsSetAsideAfterARestartCanBeCompleted`.

@@ -30,6 +30,16 @@ func eachWay(t *testing.T, reason string, scenario func(t *testing.T, s *servers
 	})
 }
 
+// bothWays is eachWay for a fault that has been fixed.
+func bothWays(t *testing.T, scenario func(t *testing.T, s *servers, isTriggered bool) (showed bool)) {
+	t.Helper()
+	for _, isTriggered := range []bool{false, true} {
+		inBubble(t, func(t *testing.T, s *servers) {
+			require.False(t, scenario(t, s, isTriggered), "triggered: %v", isTriggered)
+		})
+	}
+}
+
 func TestAnEditorReplacesNoUnreadSaveThoughAnOldDiskAndAllThatProgramsKnewAreLost(t *testing.T) {
 	eachWay(t, "it was replaced", func(t *testing.T, s *servers, losesMemory bool) bool {
 		a, b, editor, other := s.join("a"), s.join("b"), newEditor(), newEditor()
@@ -175,7 +185,7 @@ func TestAPinThatWaitsOutlastsALostIndex(t *testing.T) {
 }
 
 func TestAnEditThatIsSetAsideAfterARestartCanBeCompleted(t *testing.T) {
-	eachWay(t, "it stays a fragment", func(t *testing.T, s *servers, restarts bool) bool {
+	bothWays(t, func(t *testing.T, s *servers, restarts bool) bool {
 		a, b := s.join("a"), s.join("b")
 		restore := s.disaster(a, b)
 		base := noise(1, 2*wire.BlockSize+1)

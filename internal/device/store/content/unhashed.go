@@ -49,6 +49,16 @@ func Unhashed(content *wire.Content) bool {
 	return false
 }
 
+// Incomplete reports whether some block has no hash, whether or not one is still to be found.
+func Incomplete(content *wire.Content) bool {
+	for block := range blockCount(content) {
+		if isStandIn(content.BlockHash(block)) {
+			return true
+		}
+	}
+	return false
+}
+
 // Differ reports whether two contents are known to, whatever their stand-ins hide.
 func Differ(a, b *wire.Content) bool {
 	if a.GetSize() != b.GetSize() {

@@ -35,10 +35,10 @@ func (r *Rounds) apply() error {
 	var failed []*Tracked
 	var failure error
 	for part := range slices.Chunk(batch, tree.Chunk) {
-		named, shares := make([]bool, len(part)), make([]bool, len(part))
+		named, shares, waits := make([]bool, len(part)), make([]bool, len(part)), make([]bool, len(part))
 		r.core.Locked(func() {
 			for i, t := range part {
-				named[i], shares[i] = len(t.Holders) > 0, r.sharesBody(t)
+				named[i], shares[i], waits[i] = len(t.Holders) > 0, r.sharesBody(t), r.awaitsQuarantine(t)
 			}
 		})
 		var done []*Tracked
@@ -46,6 +46,9 @@ func (r *Rounds) apply() error {
 			var err error
 			if syncErr != nil { // One bad version must not hold up the rest.
 				err = r.cfg.Store.Sync(t.Version)
+			}
+			if err == nil && waits[i] {
+				err = content.ErrUnhashed
 			}
 			if err == nil && shares[i] {
 				err = t.Version.Fork()
@@ -66,6 +69,12 @@ func (r *Rounds) apply() error {
 	}
 	r.core.Locked(func() { r.unapplied = append(failed, r.unapplied...) })
 	return failure
+}
+
+// awaitsQuarantine reports a save that lacks a block for good, while its file has ops. Until it is applied,
+// the journal says which of its pages were written, and so how to complete it once it has been set aside.
+func (r *Rounds) awaitsQuarantine(t *Tracked) bool {
+	return t.overlay && content.Incomplete(t.Version.Manifest().Content) && slices.ContainsFunc(t.Holders, r.core.IsQueued)
 }
 
 // sharesBody reports whether applying a version in place could change bytes that
