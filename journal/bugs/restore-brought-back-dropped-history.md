@@ -12,4 +12,6 @@
 | The source of an evicted excerpt in another folder | Other folders are searched only for whole contents | Not in general |
 
 - **Why it stays open:** An excerpt, an archive or a conversion need share no block with its source. So no list shows that the restore has lost nothing that was made of the file, and only a person can say so. History that returns is the smaller harm.
-- **Tests:** `restore-brings-back-dropped-history` is marked. The three scripts `second-repeat-of-a-drop-…` guard against those losses.
+- **The loss is fixed apart from that.** In a shard that has been restored or recovered, ops that are sent again may take a second quota (shard format 8). That always suffices, since the backup fitted in one and so did the lost work. New saves still wait, with the usual advice.
+- **Cost:** an upload does not say that it is sent again, so in such a shard a new save past the quota is uploaded before its commit is refused. A flag would take a field in two messages, and was left out. A client that lies can double its folder's quota there.
+- **Tests:** `TestWorkThatIsSentAgainAfterARestoreHasASecondQuota`. `restore-brings-back-dropped-history` is marked for the history alone, and fails if the later work is missing. The three scripts `second-repeat-of-a-drop-…` guard against the losses above.

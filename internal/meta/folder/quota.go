@@ -3,6 +3,7 @@ package folder
 import (
 	"cmp"
 	"fmt"
+	"math"
 	"time"
 
 	"github.com/dustin/go-humanize"
@@ -50,6 +51,19 @@ func (w *writer) endUpload(usage *wire.Usage, hash wire.Hash) {
 	}
 }
 
+// A restore brings back history that was dropped since its backup. What was acknowledged in that room must fit again,
+// so it may take a second quota. That is enough, since it once fitted in one. A save's uploads cannot be told from it, so they are left to their commit.
+
+// withRoomAgain returns a usage whose quota is the one for work that is sent again.
+func (v view) withRoomAgain(usage *wire.Usage) *wire.Usage {
+	if shard := kv.Load[wire.ShardState](v, kv.Table(shardTag)); shard.GetFormat() < formats.RoomAgain || shard.Fork == 0 {
+		return usage
+	}
+	doubled := usage.CloneVT()
+	doubled.Quota += min(usage.Quota, math.MaxUint64-usage.Quota)
+	return doubled
+}
+
 // overQuota looks at blocks only if the files' whole sizes would not fit, and then at those that the commit reads anyway.
 func (v view) overQuota(usage *wire.Usage, ops []*wire.Op) *wire.Deferral {
 	var sizes, needed uint64
@@ -59,19 +73,22 @@ func (v view) overQuota(usage *wire.Usage, ops []*wire.Op) *wire.Deferral {
 	if usage.GetQuota() == 0 || usage.StoredBytes+sizes <= usage.Quota {
 		return nil
 	}
-	seen := map[wire.Hash]bool{}
+	seen, isAgain := map[wire.Hash]bool{}, true
 	for _, op := range ops {
 		if len(op.GetContent().GetHashes()) == 0 || op.Check() != nil || v.memo(op.Id) != nil {
 			continue
 		}
 		for _, hash := range subtract(op.Content.Hashes, v.head(op.File).GetContent().GetHashes()) {
 			if !seen[hash] && v.references(hash) == 0 {
-				needed += lengthIn(op.Content, hash)
+				needed, isAgain = needed+lengthIn(op.Content, hash), isAgain && (op.First != nil || op.Lost != nil)
 			}
 			seen[hash] = true
 		}
 	}
-	return fit(usage, 0, needed)
+	if deferral := fit(usage, 0, needed); deferral != nil && (!isAgain || fit(v.withRoomAgain(usage), 0, needed) != nil) {
+		return deferral
+	}
+	return nil
 }
 
 // fit returns nil if needed bytes fit beside those stored and those uploading.
@@ -121,11 +138,15 @@ func (v view) admission(usage *wire.Usage, command *wire.UsageCommand) Admission
 	}
 	switch deferral := fit(usage, usage.UploadBytes, added.UploadBytes); {
 	case !command.ForSave && deferral == nil,
-		command.ForSave && fit(usage, usage.SaveBytes, added.SaveBytes) == nil && fit(usage, usage.UploadBytes-min(usage.UploadBytes, usage.Quota), added.UploadBytes) == nil:
+		command.ForSave && fitsAsSave(v.withRoomAgain(usage), added):
 		return Admission{New: fresh}
 	default: // A save whose blocks are all counted passes, and leaves it to its commit.
 		return Admission{Deferral: deferral}
 	}
+}
+
+func fitsAsSave(usage, added *wire.Usage) bool {
+	return fit(usage, usage.SaveBytes, added.SaveBytes) == nil && fit(usage, usage.UploadBytes-min(usage.UploadBytes, usage.Quota), added.UploadBytes) == nil
 }
 
 func (s shard) changeUsage(command *wire.UsageCommand, nowNs int64) {

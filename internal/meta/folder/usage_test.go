@@ -238,3 +238,28 @@ func TestUsageAndQuotasReadNoKeyThatACommitDidNot(t *testing.T) {
 	require.Equal(t, read(3, 0), read(formats.Shard, 0))
 	require.Equal(t, read(3, 0), read(formats.Shard, 3*wire.BlockSize+11), "it just fits")
 }
+
+func TestWorkThatIsSentAgainAfterARestoreHasASecondQuota(t *testing.T) {
+	w := newWorld(t)
+	again := func(name string, size int) *wire.Op {
+		op := w.file(name, size)
+		op.First = &wire.FirstCommit{Seq: 9}
+		return op
+	}
+	admit := func(op *wire.Op) *wire.Deferral {
+		return w.changeUsage(&wire.UsageCommand{Hashes: op.Content.Hashes, Lengths: []uint32{uint32(op.Content.Size)}, ForSave: true}).Deferral
+	}
+	w.changeUsage(&wire.UsageCommand{Quota: new(uint64(100))})
+	require.Nil(t, w.offer(w.file("dropped", 90)))
+	lost := again("lost", 80)
+	require.NotNil(t, admit(lost), "nothing has been restored")
+	require.NotNil(t, w.offer(lost))
+
+	w.Apply(&wire.ShardCommand{Era: 1})
+	require.NotNil(t, w.offer(w.file("new", 11)))
+	require.NotNil(t, w.offer(lost, w.file("new", 11)))
+	require.Nil(t, admit(lost))
+	require.Nil(t, w.offer(lost))
+	require.NotNil(t, admit(again("too much", 31)))
+	require.Contains(t, w.offer(again("too much", 31)).Message, "quota of 100 B")
+}

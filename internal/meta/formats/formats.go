@@ -70,6 +70,7 @@ const (
 	RewindTimes = 8 // A file whose content a rewind replaces gets the time of that.
 	Labels      = 8 // A label keeps the revisions that were current at its position.
 	Layers      = 8 // A block can be retained as a base and layers.
+	RoomAgain   = 8 // Work that is sent again after a restore may pass the quota.
 	RisingTimes = 8 // Commits that pass each other on their way are dated in the log's order.
 )
 
