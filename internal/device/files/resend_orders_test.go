@@ -185,3 +185,80 @@ func TestAFruitlessSearchCostsNoEditWhoseBlocksAMemberHas(t *testing.T) {
 		require.Equal(t, brief(tree{"d": "/", "kept": kept + "ben"}), brief(ana.tree()))
 	})
 }
+
+// awayLender has its blocks only while it is online, and the servers take them from it.
+type awayLender struct {
+	*member
+	lender *member
+}
+
+func (r awayLender) Block(ctx context.Context, request *wire.GetBlockRequest) (*wire.Block, error) {
+	if !r.lender.online.Load() {
+		return r.member.Block(ctx, request)
+	}
+	return borrowing{member: r.member, lender: r.lender}.Block(ctx, request)
+}
+
+func (r awayLender) Recommit(ctx context.Context, folder uint64, ops []*wire.Op) ([]*wire.Outcome, error) {
+	for _, hash := range wire.SplitHashes(ops[0].Content.Hashes) {
+		for _, m := range []*member{r.lender, r.member} {
+			if data, has := m.LocalBlock(folder, hash); has {
+				r.servers.mu.Lock()
+				r.servers.blocks[hash] = data
+				r.servers.mu.Unlock()
+			}
+		}
+	}
+	return r.member.Recommit(ctx, folder, ops)
+}
+
+func TestAnEditOnDemandIsSentAgainHoweverLateItsBaseReturns(t *testing.T) {
+	old := noise(1, wire.BlockSize+megabyte)
+	edited := "ana" + old[3:] + "ben"
+	for name, c := range map[string]struct {
+		isNew     bool
+		meanwhile func(ben, cy *member)
+		want      []string
+	}{
+		"an old file":       {false, func(_, _ *member) {}, []string{edited}},
+		"a new file":        {true, func(_, _ *member) {}, []string{edited}},
+		"a colleague saves": {false, func(_, cy *member) { cy.write("cut", "cy's") }, []string{"cy's", edited}},
+		"its author saves":  {false, func(ben, _ *member) { ben.write("cut", "anew") }, []string{"anew"}},
+		"its item is dropped": {false, func(ben, _ *member) {
+			require.NoError(ben.t, ben.Quarantine().Drop(ben.items()[0].ID))
+		}, []string{old}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			inBubble(t, func(t *testing.T, s *servers) {
+				ana, ben := s.join("ana"), s.join("ben")
+				if ben.keepOnDemand(""); !c.isNew {
+					ana.write("cut", old)
+				}
+				settle(ana, ben)
+				strike := s.disaster(ana, ben)
+				ana.write("cut", edited[:len(old)])
+				settle(ana, ben)
+				ben.open("cut", os.O_WRONLY|os.O_APPEND).write("ben").close()
+				settle(ben, ana)
+				strike()
+				connectInTurn(ben)
+				cy := s.join("cy")
+				c.meanwhile(ben, cy)
+				settle(cy, ben)
+				ben.stop()
+				ben.startWith(ben.disk.Boot(), awayLender{ben, ana})
+				ben.connect()
+				time.Sleep(time.Hour)
+				ana.connect()
+				time.Sleep(3 * time.Minute)
+				var want []string
+				for _, text := range c.want {
+					want = append(want, brief(tree{"": text})[""])
+				}
+				settle(ben, ana, cy)
+				require.ElementsMatch(t, want, contents(brief(requireSame(ana, cy))))
+				require.Equal(t, brief(ana.tree()), brief(ben.tree()))
+			})
+		})
+	}
+}

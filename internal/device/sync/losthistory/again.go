@@ -134,7 +134,9 @@ func (c *Crossing) readHistory(ctx context.Context, file *resend.File) error {
 func (c *Crossing) sendAgain(files []*resend.File, deletions []*wire.Revision, onServers map[wire.Hash]bool) {
 	c.findMissedMoves(files)
 	worked := slices.DeleteFunc(slices.Clone(files), func(file *resend.File) bool { return file.Work.Seq == 0 })
-	c.core.SendFirst(c, c.plan(worked, deletions, onServers), worked)
+	plan := c.plan(worked, deletions, onServers)
+	c.keepLate(worked)
+	c.core.SendFirst(c, plan, worked)
 	for _, head := range c.own { // A deletion of a colleague's lost revision is one of what that replaced.
 		if ops := c.core.OpsOf(c.Folder.Key(head.File)); len(ops) == 1 && c.core.Get(ops[0].Key()).Entry != nil && resend.Supersedes(ops[0].Op, head, c.Parting) {
 			c.core.Follow(ops[0], head)

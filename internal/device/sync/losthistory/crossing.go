@@ -29,8 +29,9 @@ type Crossing struct {
 	missed   map[uint64]bool   // What the servers have moved, unseen here.
 	above    map[uint64]uint64 // The servers' directory for each entry whose revision is still to be taken.
 	undoings resend.Undoings
-	unproven bool   // Nothing says whether the histories are one,
-	shared   uint64 // beyond this position.
+	stranded map[uint64]wire.Hash // A block of each edit that no member has lent.
+	unproven bool                 // Nothing says whether the histories are one,
+	shared   uint64               // beyond this position.
 }
 
 // Cross judges a snapshot before any of it is applied. A position that has expired is lost if the servers say so, if the histories part before it, or after a

@@ -60,6 +60,7 @@ type Remote interface {
 	Block(context.Context, *wire.GetBlockRequest) (*wire.Block, error)
 	Heads(context.Context, *wire.HeadsRequest) (*wire.HeadsReply, error)
 	History(context.Context, *wire.HistoryRequest) (*wire.HistoryReply, error)
+	Recommit(ctx context.Context, folder uint64, ops []*wire.Op) ([]*wire.Outcome, error)
 }
 
 // Tables are a Keeper's in the index.
@@ -75,7 +76,8 @@ type Config struct {
 	Device     string
 	EnrolledNs int64 // When it took its name, by the servers' clock.
 	Clock      clock.Clock
-	Progress   func() // Hears, with the core unlocked, that a snapshot is getting on.
+	Contact    func() int64 // When the device was last connected, by the servers' clock.
+	Progress   func()       // Hears, with the core unlocked, that a snapshot is getting on.
 }
 
 // Keeper is what a device knows of the histories of its folders.
@@ -84,7 +86,8 @@ type Keeper struct {
 	core   Core
 	grants map[*tree.Folder]grant
 	// partings holds, for the last crossing, the first position in the new history that the device cannot have followed.
-	partings map[*tree.Folder]uint64
+	partings    map[*tree.Folder]uint64
+	sendingLate map[*tree.Folder]bool
 }
 
 // grant is what the last welcome said of restores.
@@ -97,7 +100,7 @@ const retryDelay = time.Second
 
 // New returns a Keeper of what an index says.
 func New(cfg Config) *Keeper {
-	return &Keeper{cfg: cfg, core: cfg.Core, grants: map[*tree.Folder]grant{}, partings: map[*tree.Folder]uint64{}}
+	return &Keeper{cfg: cfg, core: cfg.Core, grants: map[*tree.Folder]grant{}, partings: map[*tree.Folder]uint64{}, sendingLate: map[*tree.Folder]bool{}}
 }
 
 // Known returns the number of the last restore that a folder has caught up with.
@@ -108,6 +111,7 @@ func (k *Keeper) Known(f *tree.Folder) uint64 {
 // Welcome keeps a folder's ops back once the servers say that they were restored, until it is known what they lost.
 // An op that left before then would take a lost parent for a race.
 func (k *Keeper) Welcome(f *tree.Folder, restored uint64, recoveries []uint64) {
+	k.sendLate(f)
 	if k.grants[f] = (grant{restored, recoveries}); restored == k.Known(f) {
 		k.core.SetHeld(f, f.RolledBack)
 		return

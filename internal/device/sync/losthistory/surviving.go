@@ -56,22 +56,28 @@ func (c *Crossing) survivingBlocks(files []*resend.File) map[wire.Hash]bool {
 // borrow adds the blocks that an edit of a file on demand never had, since a colleague's lost save made them, if some member has them.
 // One block stands for a file, whose upload fetches the rest. Members are given a while to connect. The core is not locked.
 func (c *Crossing) borrow(files []*resend.File, surviving map[wire.Hash]bool) {
-	var edits [][]wire.Hash
+	type edit struct {
+		file   uint64
+		absent []wire.Hash
+	}
+	var edits []edit
+	c.stranded = map[uint64]wire.Hash{}
 	tree.InChunks(c.core, files, func(file *resend.File) {
 		e := c.core.Get(c.Folder.Key(file.ID))
 		if e.GetSaved().GetPartial() && file.Work.Wrote(e.Saved.Content) && file.LacksItsBase() && c.cfg.Store.BytesOnDisk(e.Saved.Body) > 0 {
 			if absent := slices.Collect(c.absentChanges(e, file.Base(), surviving)); len(absent) > 0 {
-				edits = append(edits, absent)
+				edits, c.stranded[file.ID] = append(edits, edit{file.ID, absent}), absent[0]
 			}
 		}
 	})
 	for began := time.Now(); len(edits) > 0 && time.Since(began) < blocksPatience; {
 		ctx, cancel := context.WithTimeout(c.core.Context(), blocksPatience)
-		_, err := c.cfg.Remote.Block(ctx, &wire.GetBlockRequest{Folder: c.Folder.Id, Hash: edits[0][0][:]})
+		_, err := c.cfg.Remote.Block(ctx, &wire.GetBlockRequest{Folder: c.Folder.Id, Hash: edits[0].absent[0][:]})
 		if cancel(); err == nil {
-			for _, hash := range edits[0] {
+			for _, hash := range edits[0].absent {
 				surviving[hash] = true
 			}
+			delete(c.stranded, edits[0].file)
 			edits, began = edits[1:], time.Now()
 			c.cfg.Progress()
 		} else if edits = append(edits[1:], edits[0]); !clock.Sleep(c.core.Context(), retryDelay/time.Duration(len(edits))) {

@@ -109,4 +109,7 @@ func (k *Keeper) ForgetOld() {
 }
 
 // ForgetWork drops all that a folder could send again.
-func (k *Keeper) ForgetWork(f *tree.Folder) { tree.DeleteAll(k.cfg.Index, k.cfg.Tables.Work.In(f)) }
+func (k *Keeper) ForgetWork(f *tree.Folder) {
+	tree.DeleteAll(k.cfg.Index, k.cfg.Tables.Work.In(f))
+	tree.DeleteAll(k.cfg.Index, k.lateKey(f))
+}

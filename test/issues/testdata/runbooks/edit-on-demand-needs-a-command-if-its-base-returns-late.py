@@ -2,7 +2,7 @@
 """After a backup, ana edits a file, and ben appends to it on demand. After a restore he connects, and she, who alone has her block, only once he is done."""
 import os
 
-from harness import Cluster, brief, given, play, put, settle
+from harness import Cluster, brief, eventually, given, play, put, settle
 
 
 def story(w):
@@ -24,7 +24,7 @@ def story(w):
     settle(ben)
     ana.vouch("resume", check=False)
     settle(ana, ben)
-    if ana.tree() == whole:
+    if eventually(lambda: ana.tree() == whole, 60):
         return True, "the edit was sent again"
     said = ben.vouch("quarantine", "restore", ben.quarantine()[0]["id"], check=False).stderr
     settle(ben, ana)
