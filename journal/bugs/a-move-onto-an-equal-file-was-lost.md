@@ -12,6 +12,8 @@
 - **Not a move:** `cp -n` or `cp -u`, which neither reads nor writes, and then `rm`. Nothing tells that from two people who each delete one duplicate. History keeps the file.
 - **A tester (a model) then lost files by three more:** `shutil.move` and `tar | tar`, which delete before the copy has ended; a symbolic link; and [other spellings of rsync's destination](rsync-to-a-plain-disk-undid-a-deletion.md).
 - **Their fix:** whichever of the save and the deletion comes second has the copy sent. Until its draft ends, the equal file on the servers does not pass for it. Links count as files do.
-- **Open:** steps that nothing ties: `cp -a` of a directory with only links, which opens nothing; `rsync -c` and a separate `rm`; and a copy that comes over 400 ms after the deletion, which has left by then.
-  The first two look like the case above. For the last, a move's record would have to be made for a file that is gone. Not tried: `issues/loose-moves-onto-equal-files`.
-- **Tests:** `moving_equal_test.go`, `issues/moves-onto-equal-files`.
+- **That left steps which nothing ties:** `cp -a` of a directory with only links, `rsync -c` and a separate `rm`, and a copy that comes after the deletion has left.
+- **Their fix is one rule** (`moving/equals.go`): a namesake with the same bytes in another folder is the deleted file's copy, if within an hour programs here have read both, or have read the one and written the other again. So `cmp a b && rm a` is safe too.
+- **Cost:** whoever reads two folders, as a search does, and then deletes a file that has a namesake with its bytes, makes a revision of that too. It undoes a colleague's unseen deletion of it.
+- **Left:** what was read is forgotten in a restart. In a detour the deletion has left, so the file is only in history until the copy arrives.
+- **Tests:** `moving_equal_test.go`, `issues/moves-onto-equal-files`, `issues/loose-moves-onto-equal-files`.

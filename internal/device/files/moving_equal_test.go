@@ -162,3 +162,50 @@ func TestAMovedFileIsNoNewsToThoseWhoReadWhatItReplaces(t *testing.T) {
 		require.Zero(t, m.Status().Conflicts)
 	})
 }
+
+func TestAMoveOntoAnEqualFileCountsThoughNothingTiesItsSteps(t *testing.T) {
+	read := func(m *mover, name string) string { return m.program().read(name) }
+	remove := func(m *mover, name string) { m.program().unlinkName(name) }
+	for name, c := range map[string]struct {
+		steps  func(m *mover)
+		isMove bool
+	}{
+		"compared": {func(m *mover) { read(m, "job/a1"); read(m, "../archive/a1"); remove(m, "job/a1") }, true},
+		"by a slow detour": {func(m *mover) {
+			text := read(m, "job/a1")
+			remove(m, "job/a1")
+			m.wait()
+			m.program().write("../archive/a1", text)
+		}, true},
+		"only the original is read": {func(m *mover) { read(m, "job/a1"); remove(m, "job/a1") }, false},
+		"only its equal is read":    {func(m *mover) { read(m, "../archive/a1"); remove(m, "job/a1") }, false},
+		"nothing is deleted":        {func(m *mover) { read(m, "job/a1"); m.program().write("../archive/a1", read(m, "../archive/a1")) }, false},
+		"the original is not read":  {func(m *mover) { remove(m, "job/a1"); m.wait(); m.program().write("../archive/a1", "1") }, false},
+		"compared long ago": {func(m *mover) {
+			read(m, "job/a1")
+			read(m, "../archive/a1")
+			time.Sleep(2 * time.Hour)
+			remove(m, "job/a1")
+		}, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			inBubble(t, func(t *testing.T, s *servers) {
+				m, colleague := s.moverOf("a1")
+				m.archiveIsOpen.Store(true)
+				m.write("../archive/a1", "1")
+				m.wait()
+				m.restart()
+				duplicate, err := m.Inspect("archive/a1")
+				require.NoError(t, err)
+				c.steps(m)
+				m.wait()
+				s.meta.Commit(archiveID, "b", &wire.Op{Id: []byte("a stale deletion"), Verb: wire.Op_DELETE, File: duplicate.File, Parent: duplicate.Shown.Id, Place: duplicate.Shown.Place})
+				m.disconnect()
+				m.connectToBoth(wire.Permission_WRITE)
+				settle(m.member, colleague)
+				require.Equal(t, c.isMove, m.program().finds("../archive/a1"))
+				require.NoError(t, m.Audit())
+			})
+		})
+	}
+}

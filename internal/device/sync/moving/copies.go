@@ -94,6 +94,9 @@ func (m Moves) Saved(e tree.File, run uint64) {
 	if !m.isIdle() && e.Exists() && m.versionOf(e).Size == 0 {
 		m.tieToReads(e, run)
 	}
+	if e.Kind == wire.Kind_SYMLINK && m.isUnchanged(e) {
+		m.Open(e, 0)
+	}
 	m.noteContent(e, true)
 }
 
@@ -133,6 +136,11 @@ func (m Moves) tieToReads(e tree.File, run uint64) {
 			if (original.Exists() || original.GetAgreed() != nil) && m.isRecent(read.atNs) && m.isBetter(original, e, r) {
 				r.IsUncopied = !original.Exists() && r.Copied.isComparable(saved) && hasMissed(r.Copied, m.versionOf(original))
 				m.tie(original, e, r)
+			} else if k := f.Key(read.file); m.isRecent(read.atNs) && m.endsDetour(e, k, read, saved) {
+				r = m.pointAt(e, r)
+				r.IsUnsure, r.IsCarried = false, true
+				m.sendIfDuplicate(e, &r)
+				m.put(m.Idle, k, r)
 			}
 		}
 	}

@@ -59,7 +59,11 @@ func (m Moves) Remove(e tree.File, deleter func() Deleter) (isMoved bool) {
 		return false
 	}
 	now := m.versionOf(e)
-	if twin := m.twinAt(by.Mirrors(m.Core.Path(e)), e); twin.Exists() && (!found || r.Copier != by.Run) {
+	twin := m.twinAt(by.Mirrors(m.Core.Path(e)), e)
+	if !twin.Exists() && !found {
+		twin = m.comparedWith(e, now)
+	}
+	if twin.Exists() && (!found || r.Copier != by.Run) {
 		r, found = m.tie(e, twin, record{Copied: now, Copier: by.Run, BeganNs: m.Tick(), IsUnsent: true}), true
 	}
 	if !found || !r.Copied.mayEqual(now) || hasMissed(r.Copied, now) {
