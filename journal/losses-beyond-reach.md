@@ -24,6 +24,4 @@ A model went through the losses that the journal admits, by reading.
 
 | Loss | Lead | Marked test |
 |---|---|---|
-| One flipped bit in an unsent save costs that save | A page's CRC-32C locates one bit, and the block's hash confirms the repair. [That works](fixes-that-wait.md) | `TestOneFlippedBitInAnOnlyCopyIsMended` |
 | A copied state's deletion beats its twin's move of a directory | The shard leaves out a device's own moves, since its queued deletions come after them, and a copied state has the same name. An op would have to say which of that name's moves its queue had made. Not tried. History keeps the file | |
-| A restore brings back history that was dropped after the backup, and that fills the quota | [Dropping it again was tried](bugs/restore-brought-back-dropped-history.md), and destroyed what lost copies needed | `issues/resending-after-a-restore/restore-brings-back-dropped-history` |

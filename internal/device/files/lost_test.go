@@ -230,7 +230,7 @@ func TestASaveThatRotsAfterAFailedSyncHoldsNothingUp(t *testing.T) {
 		a.disk.Fail(faultdisk.Failure{Calls: faultdisk.Syncs})
 		a.write("doc", "sent")
 		time.Sleep(time.Second)
-		_, err := a.disk.Damage(faultdisk.Damage{Rot: faultdisk.FlipBit, Name: "store"})
+		_, err := a.disk.Damage(faultdisk.Damage{Rot: faultdisk.FlipByte, Name: "store"})
 		require.NoError(t, err)
 		a.disk.Heal()
 		a.wait()

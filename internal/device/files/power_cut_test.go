@@ -29,7 +29,7 @@ func TestADeviceStartsWithABrokenDatabaseBesideItsSealedLog(t *testing.T) {
 			bodies, err := a.disk.Files("store")
 			require.NoError(t, err)
 			for _, body := range bodies { // Only the database is that long.
-				_, _ = a.disk.Damage(faultdisk.Damage{Rot: faultdisk.FlipBit, Name: body, Offset: 40_000})
+				_, _ = a.disk.Damage(faultdisk.Damage{Rot: faultdisk.FlipByte, Name: body, Offset: 40_000})
 			}
 			a.start()
 			a.connect()

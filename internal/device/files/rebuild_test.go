@@ -32,7 +32,7 @@ func (m *member) comeBack() {
 
 func (m *member) flipBit(name string, offset int64) {
 	require.NoError(m.t, m.disk.Settle())
-	_, err := m.disk.Damage(faultdisk.Damage{Rot: faultdisk.FlipBit, Name: "files/" + m.full(name), Offset: offset})
+	_, err := m.disk.Damage(faultdisk.Damage{Rot: faultdisk.FlipByte, Name: "files/" + m.full(name), Offset: offset})
 	require.NoError(m.t, err)
 }
 

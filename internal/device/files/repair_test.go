@@ -32,7 +32,7 @@ func (d atQuarantine) OpenFile(name string, flag int, perm fs.FileMode) (disk.Fi
 func (m *member) duringRepair(name string, step func()) {
 	m.wait()
 	m.stop()
-	_, err := m.disk.Damage(faultdisk.Damage{Rot: faultdisk.FlipBit, Name: "files/shared/" + name, Offset: 5, Cached: true})
+	_, err := m.disk.Damage(faultdisk.Damage{Rot: faultdisk.FlipByte, Name: "files/shared/" + name, Offset: 5, Cached: true})
 	require.NoError(m.t, err)
 	var next atomic.Pointer[func()]
 	m.wrap = func(fsys disk.FS) disk.FS { return atQuarantine{fsys, &next} }

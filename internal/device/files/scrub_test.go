@@ -28,7 +28,7 @@ func (m *member) scrub() report.Scrub {
 func (m *member) rotUnseen(directory string, offset int64) {
 	m.t.Helper()
 	time.Sleep(time.Minute)
-	_, err := m.disk.Damage(faultdisk.Damage{Rot: faultdisk.FlipBit, Name: directory, Offset: offset, Cached: true})
+	_, err := m.disk.Damage(faultdisk.Damage{Rot: faultdisk.FlipByte, Name: directory, Offset: offset, Cached: true})
 	require.NoError(m.t, err)
 }
 

@@ -32,7 +32,7 @@ func TestSavesPiledOnUnsentRotAreGivenUpWithoutDelay(t *testing.T) {
 				require.NoError(t, err)
 				for _, name := range append(kept, "files/shared/doc") {
 					if name != "drafts/journal" {
-						_, _ = a.disk.Damage(faultdisk.Damage{Name: name, Offset: rottenAt}) // Some are shorter.
+						_, _ = a.disk.Damage(faultdisk.Damage{Rot: faultdisk.FlipByte, Name: name, Offset: rottenAt}) // Some are shorter.
 					}
 				}
 			}

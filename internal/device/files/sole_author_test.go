@@ -86,7 +86,7 @@ func (a *soleAuthor) edit() {
 }
 
 func (a *soleAuthor) rot() {
-	_, err := a.disk.Damage(faultdisk.Damage{Rot: faultdisk.FlipBit, Name: "files/shared/" + roomDoc, Offset: 1, Cached: true})
+	_, err := a.disk.Damage(faultdisk.Damage{Rot: faultdisk.FlipByte, Name: "files/shared/" + roomDoc, Offset: 1, Cached: true})
 	a.t.Log("rots:", err)
 }
 

@@ -26,10 +26,11 @@ const (
 	MisdirectPage     // A page holds what was meant for another.
 	RotKinds          // How many kinds are silent.
 	BadSector         // Reads of a page fail until all of it is written again.
+	FlipByte          // All the bits of one, which no sum can locate.
 )
 
 func (r Rot) String() string {
-	return [...]string{FlipBit: "flipped bit", ZeroPage: "zeroed page", MisdirectPage: "misdirected page", BadSector: "bad sector"}[r]
+	return [...]string{FlipBit: "flipped bit", ZeroPage: "zeroed page", MisdirectPage: "misdirected page", BadSector: "bad sector", FlipByte: "flipped byte"}[r]
 }
 
 // badSectors are the ranges that cannot be read, by inode.
@@ -131,6 +132,8 @@ func (d *Disk) rot(damage Damage, info fs.FileInfo) error {
 		if bad, err = d.strayPage(h, index, info.Size()); err != nil {
 			return err
 		}
+	case FlipByte:
+		bad[damage.Offset%PageSize] ^= 0xff
 	case FlipBit, RotKinds:
 	}
 	if bytes.Equal(bad[:length], good[:length]) {

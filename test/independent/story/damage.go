@@ -18,7 +18,7 @@ func (u user) stored(name string) string { return filepath.Join(u.State, "files"
 // spoil changes one byte of text, in its stored file too, and returns the result.
 func (u user) spoil(name, text string, at int) string {
 	data := []byte(text)
-	data[at] ^= 1
+	data[at] ^= 0xff // One bit alone would be mended.
 	file := got(os.OpenFile(u.stored(name), os.O_WRONLY, 0))
 	got(file.WriteAt(data[at:at+1], int64(at)))
 	must(file.Close())

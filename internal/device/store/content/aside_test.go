@@ -132,7 +132,7 @@ func TestAFileRepairedMeanwhileIsNotSetAside(t *testing.T) {
 		r := newRig(t, 1)
 		good := r.data(2 * smallFile)
 		v := r.stored(good)
-		_, err := r.medium.Damage(faultdisk.Damage{Name: Path(v.Manifest().Body)})
+		_, err := r.medium.Damage(faultdisk.Damage{Rot: faultdisk.FlipByte, Name: Path(v.Manifest().Body)})
 		require.NoError(t, err)
 		r.offline = true
 		r.cfg.Damaged = func(Damage) {

@@ -126,6 +126,9 @@ func (v *Version) fetchAndMend(ctx context.Context, block int) ([]byte, error) {
 		err = cmp.Or(baseErr, err) // The servers lack the block, but that is not the last word.
 	}
 	if good == nil {
+		good = v.unflip(block)
+	}
+	if good == nil {
 		stored, failure := v.readAgain(block)
 		if stored != nil {
 			return stored, nil // The first read met a passing error.
@@ -149,6 +152,19 @@ func (v *Version) fetchAndMend(ctx context.Context, block int) ([]byte, error) {
 		v.keepSums(block, sums)
 	}
 	return good, nil
+}
+
+// unflip returns a block whose only damage is a flipped bit in some of its pages, or nil.
+func (v *Version) unflip(block int) []byte {
+	sums, length := v.blockSums(block), v.content.BlockLength(block)
+	if sums == nil && (length > pageSize || v.body.partial.Load()) {
+		return nil
+	}
+	data := make([]byte, length)
+	if _, err := v.readStored(block, data, 0); err != nil || sums == nil && isZero(data) || !sums.Unflip(data, v.content.BlockHash(block)) {
+		return nil
+	}
+	return data
 }
 
 // readAgain returns a block if it is good after all, or else the disk's error, if any.

@@ -198,7 +198,7 @@ func (r *rig) file(name string) []byte {
 }
 
 func (r *rig) flip(name string, offset int64) {
-	_, err := r.medium.Damage(faultdisk.Damage{Rot: faultdisk.FlipBit, Name: name, Offset: offset})
+	_, err := r.medium.Damage(faultdisk.Damage{Rot: faultdisk.FlipByte, Name: name, Offset: offset})
 	require.NoError(r.t, err)
 }
 

@@ -73,7 +73,7 @@ func TestACheckFindsRotBesideAnEditWheneverASyncFailed(t *testing.T) {
 		old := r.data(smallFile + 1)
 		base := r.stored(old)
 		require.NoError(t, r.Sync(base))
-		_, err := r.medium.Damage(faultdisk.Damage{Name: Path(base.Manifest().Body), Offset: smallFile - 1, Cached: true})
+		_, err := r.medium.Damage(faultdisk.Damage{Rot: faultdisk.FlipByte, Name: Path(base.Manifest().Body), Offset: smallFile - 1, Cached: true})
 		require.NoError(t, err)
 		if failsFirst {
 			r.failOnce(r.SyncAll)
