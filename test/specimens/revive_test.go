@@ -28,6 +28,8 @@ import (
 type specimen struct {
 	t     *testing.T
 	dir   string
+	from  string // Its archive.
+	boot  uint64 // As in device.Config.
 	admin *cluster.Admin
 	moved sync.Map // From the addresses that it remembers to where its servers listen now.
 }
@@ -42,7 +44,7 @@ func eachSpecimen(t *testing.T, kind string, test func(*testing.T, *specimen)) {
 }
 
 func unpack(t *testing.T, archive string) *specimen {
-	s := &specimen{t: t, dir: t.TempDir()}
+	s := &specimen{t: t, dir: t.TempDir(), from: archive}
 	tar(t, "--extract", "--no-same-owner", "--file", archive, "--directory", s.dir)
 	s.renew(filepath.Join(s.dir, cluster.AdminName))
 	var err error

@@ -67,7 +67,7 @@ func (s *specimen) startDevice() (_ *device.Device, folder string) {
 	state, mount := s.state(), filepath.Join(s.dir, "dev1", "mount")
 	s.renew(state)
 	setMount(s.t, state, mount)
-	dev, err := device.Open(device.Config{State: state, Network: s.dial, Logger: slog.New(slog.NewTextHandler(s.t.Output(), nil))})
+	dev, err := device.Open(device.Config{State: state, Boot: s.boot, Network: s.dial, Logger: slog.New(slog.NewTextHandler(s.t.Output(), nil))})
 	require.NoError(s.t, err)
 	s.t.Cleanup(func() { require.NoError(s.t, dev.Close()) })
 	return dev, filepath.Join(mount, demo.Folder)

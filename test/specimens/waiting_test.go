@@ -3,6 +3,7 @@
 package specimens
 
 import (
+	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -11,6 +12,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"github.com/zeebo/xxh3"
 
 	"vouch/internal/meta/metaclient"
 	"vouch/internal/testbed"
@@ -50,11 +52,18 @@ func TestWriteWhatWaits(t *testing.T) {
 		require.NoError(t, file.Close())
 	}
 	killAndPack(t, bed, "dev1", archive)
+	id, err := os.ReadFile("/proc/sys/kernel/random/boot_id")
+	require.NoError(t, err)
+	require.NoError(t, os.WriteFile(archive+".boot", fmt.Appendln(nil, xxh3.Hash(id)), 0o644))
 }
 
 func TestWhatWaitedGoesOn(t *testing.T) {
 	eachSpecimen(t, "waiting", func(t *testing.T, s *specimen) {
 		ctx := patiently(t)
+		boot, err := os.ReadFile(s.from + ".boot") // Under any other, the kill passes for a power cut.
+		require.NoError(t, err)
+		_, err = fmt.Sscan(string(boot), &s.boot)
+		require.NoError(t, err)
 		dev, folder := s.startDevice()
 		requireTree(t, folder, map[string]string{"mix.part": takes[2]})
 		meta := s.startServers().Meta.(*metaclient.Client)
@@ -76,5 +85,16 @@ func TestWhatWaitedGoesOn(t *testing.T) {
 		require.NoError(t, back.Run())
 		require.NoError(t, dev.Wait(ctx))
 		require.Equal(t, 1, dev.Status().Held, "the discarded bytes are known again")
+	})
+}
+
+func TestAPowerCutLeavesAWaitingMoveInBothFolders(t *testing.T) {
+	eachSpecimen(t, "waiting", func(t *testing.T, s *specimen) {
+		s.boot = 1
+		dev, folder := s.startDevice()
+		s.startServers()
+		dev.Resume()
+		requireSentOnce(t, dev, folder, map[string]string{"mix.part": takes[2], "moved": sent}, map[string][]string{"moved": {"created " + sent}})
+		requireHistory(patiently(t), t, dev, "archive/moved", []string{"created " + sent})
 	})
 }
