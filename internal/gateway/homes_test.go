@@ -292,7 +292,7 @@ func TestAGatewayTellsOfAnotherThatFallsSilent(t *testing.T) {
 		require.NoError(t, err)
 		defer conn.Close()
 		require.NoError(t, wire.GatewayOthers.Send(conn, &wire.Gateways{Addresses: []string{c.gateways[2].address}}))
-		require.NoError(t, try(c, conn, wire.GatewayHello, nil))
+		require.NoError(t, try(c, conn, wire.GatewayHello, &wire.HelloRequest{TellsHeld: true}))
 		c.gateways[1].stop()
 		c.gateways[2].stop()
 		c.eventually(func() bool { return len(silent) > 0 })

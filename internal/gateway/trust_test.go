@@ -84,11 +84,11 @@ func TestOnlyMembersReadAndOnlyWritersWrite(t *testing.T) {
 		conn, err := outsider.dialer.Dial(c.ctx, c.gateways[0].address, identity.Gateway, &mux)
 		require.NoError(t, err)
 		defer conn.Close()
-		require.NoError(t, try(c, conn, wire.GatewayHello, nil))
+		require.NoError(t, try(c, conn, wire.GatewayHello, &wire.HelloRequest{TellsHeld: true}))
 		require.NoError(t, wire.GatewaySubscribe.Send(conn, &wire.SubscribeRequest{Subscriptions: []*wire.Subscription{{Folder: c.folder}}}))
 		writer.save(random(100))
 		reader.hears(2)
-		require.NoError(t, try(c, conn, wire.GatewayHello, nil))
+		require.NoError(t, try(c, conn, wire.GatewayHello, &wire.HelloRequest{TellsHeld: true}))
 		require.EqualValues(t, 2, c.head())
 	})
 }
@@ -293,7 +293,7 @@ func TestAFullGatewayTurnsDevicesAwayButServesItsOwn(t *testing.T) {
 			devices = append(devices, c.join(name, wire.Permission_WRITE, 1))
 		}
 		conn := late.Client(c.gateways[1].address, identity.Gateway, nil)
-		require.ErrorContains(t, try(c, conn, wire.GatewayHello, nil), "limit of 6 devices")
+		require.ErrorContains(t, try(c, conn, wire.GatewayHello, &wire.HelloRequest{TellsHeld: true}), "limit of 6 devices")
 		conn.Close()
 		devices[0].save(random(wire.BlockSize))
 		devices[1].hears(1)

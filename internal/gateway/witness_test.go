@@ -26,7 +26,7 @@ func TestOnlyAGatewayOfAnotherZoneSlowsTheBeats(t *testing.T) {
 		conn, err := dialer.Dial(c.ctx, c.gateways[0].address, identity.Gateway, &mux)
 		require.NoError(t, err)
 		defer conn.Close()
-		require.NoError(t, try(c, conn, wire.GatewayHello, nil))
+		require.NoError(t, try(c, conn, wire.GatewayHello, &wire.HelloRequest{TellsHeld: true}))
 		idleBytes := func(other *gatewayNode) int64 {
 			require.NoError(t, wire.GatewayOthers.Send(conn, &wire.Gateways{Addresses: []string{other.address}}))
 			time.Sleep(3 * time.Second)
