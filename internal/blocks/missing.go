@@ -129,7 +129,8 @@ func (s *Server) garbage(ctx context.Context, keys []wire.BlockKey) (garbage []w
 // It also says whether everyone answered.
 func (s *Server) stillMissing(ctx context.Context, current *session, keys []wire.BlockKey) (absent map[wire.BlockKey]bool, sure bool) {
 	keys = slices.DeleteFunc(slices.Clone(keys), func(key wire.BlockKey) bool { return !s.counts(current, key) })
-	keys, answered := s.onNoServer(ctx, current, keys)
+	unneeded, _ := s.garbage(ctx, keys) // Each first read of a layered block comes here, and must not have every server asked.
+	keys, answered := s.onNoServer(ctx, current, slices.DeleteFunc(keys, func(key wire.BlockKey) bool { return slices.Contains(unneeded, key) }))
 	absent = map[wire.BlockKey]bool{}
 	for _, key := range keys {
 		absent[key] = true

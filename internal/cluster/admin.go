@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"vouch/internal/blocks/blockclient"
+	"vouch/internal/blocks/layers"
 	"vouch/internal/collect"
 	"vouch/internal/config"
 	"vouch/internal/health/survey"
@@ -51,7 +52,7 @@ type Admin struct {
 	Dir    string
 	Dialer rpc.Dialer
 	Meta   *metaclient.Client
-	Blocks *blockclient.Client
+	Blocks *layers.Client
 	Survey *survey.Surveyor
 	// Warn hears of trouble that fails no command. It logs, unless it is replaced before use.
 	Warn func(string)
@@ -87,7 +88,7 @@ func OpenAdmin(dir string) (*Admin, error) {
 func newAdmin(dir string, credentials *identity.Credentials, seeds []string) *Admin {
 	a := &Admin{Dialer: rpc.Dialer{Credentials: credentials}, Dir: dir, Warn: func(line string) { slog.Warn(line) }}
 	a.Meta = metaclient.New(metaclient.Config{Seeds: seeds, Dialer: a.Dialer})
-	a.Blocks = blockclient.New(blockclient.Config{Dialer: a.Dialer, Map: a.Meta.Map})
+	a.Blocks = layers.New(blockclient.New(blockclient.Config{Dialer: a.Dialer, Map: a.Meta.Map}), a.Meta)
 	a.Survey = survey.New(a.Meta, a.Dialer)
 	return a
 }

@@ -77,7 +77,7 @@ func (a *Admin) foldersWith(ctx context.Context, except uint64, hashes []wire.Ha
 func (a *Admin) countRetained(ctx context.Context, shard uint32, keys []wire.BlockKey, byFolder map[uint64]int) error {
 	ctx, cancel := context.WithTimeout(ctx, lookupPatience)
 	defer cancel()
-	absent, err := a.Meta.Unreferenced(ctx, shard, keys)
+	absent, err := a.Meta.Unnamed(ctx, shard, keys)
 	if err != nil {
 		return err
 	}

@@ -124,6 +124,9 @@ func (a *Admin) Purge(ctx context.Context, p *Purge) error {
 // purge goes on past a file that cannot be removed, and then fails itself.
 func (a *Admin) purge(ctx context.Context, order *wire.Order, remove func(context.Context, *wire.PurgeCommand) error, outcome func() string) error {
 	return a.audited(ctx, order.Action, func() (string, error) {
+		if err := a.liftOthers(ctx, order); err != nil {
+			return "", err
+		}
 		ctx, cancel := outlast(ctx, outcomeTimeout) // So that no interruption comes between a purge and its logging.
 		defer cancel()
 		var left error
@@ -140,6 +143,51 @@ func (a *Admin) purge(ctx context.Context, order *wire.Order, remove func(contex
 			return "", fmt.Errorf("it is purged, but a restore would bring it back: %w", err)
 		}
 		return outcome(), nil
+	})
+}
+
+// liftOthers stores whole each block of another file that is layered on any of those that are to be purged,
+// which it would keep. One that cannot be read must not hold back the order.
+func (a *Admin) liftOthers(ctx context.Context, order *wire.Order) error {
+	folder, files, own, others := order.Folder.Id, map[uint64]bool{}, map[wire.Hash]bool{}, false
+	for _, purge := range order.Purges {
+		files[purge.File] = true
+	}
+	isAnothers := func(l *wire.Layered) bool { return l.Shared || !files[l.File] }
+	if err := a.Blocks.Each(ctx, folder, nil, func(l *wire.Layered) error {
+		others = others || isAnothers(l)
+		return nil
+	}); err != nil || !others {
+		return err
+	}
+	for file := range files {
+		if err := a.eachRevision(ctx, &wire.HistoryRequest{Folder: folder, File: file}, func(r *wire.Revision, _ []byte) {
+			for _, hash := range wire.SplitHashes(r.Content.GetHashes()) {
+				own[hash] = true
+			}
+		}); err != nil && rpc.CodeOf(err) != rpc.NotFound {
+			return err
+		}
+	}
+	doomed, err := a.Blocks.StoredAs(ctx, folder, slices.Collect(maps.Keys(own)))
+	if err != nil {
+		return err
+	}
+	return a.Blocks.Each(ctx, folder, nil, func(l *wire.Layered) error {
+		if !isAnothers(l) || !slices.ContainsFunc(wire.SplitHashes(l.Sources), func(source wire.Hash) bool { return doomed[source] }) {
+			return nil
+		}
+		block, err := a.Blocks.GetBlock(ctx, folder, wire.Hash(l.Hash))
+		if rpc.CodeOf(err) == rpc.NotFound {
+			a.Warn(fmt.Sprintf("a damaged copy of what is purged keeps some of its earlier bytes, in block %x", l.Hash))
+			return nil
+		} else if err == nil {
+			err = a.Blocks.Flatten(ctx, folder, block)
+		}
+		if err != nil {
+			return fmt.Errorf("a copy of the file has to be stored apart from it first: %w", err)
+		}
+		return nil
 	})
 }
 
@@ -174,7 +222,7 @@ func (a *Admin) findRemains(ctx context.Context, p *Purge) error {
 		for i, hash := range hashes {
 			keys[i] = wire.BlockKey{Folder: p.folder.Id, Hash: hash}
 		}
-		free, err := a.Meta.Unreferenced(ctx, wire.ShardOf(p.folder.Id), keys)
+		free, err := a.Meta.Unnamed(ctx, wire.ShardOf(p.folder.Id), keys)
 		if err != nil {
 			return err
 		}

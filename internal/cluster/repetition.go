@@ -163,6 +163,10 @@ func (r *repetition) dropReach(ctx context.Context, through uint64) (uint64, err
 // areCollected asks every server, and waits for those that are starting. It allows for one that stays silent, since a block that was acknowledged is on two.
 func (r *repetition) areCollected(ctx context.Context, hashes []wire.Hash) bool {
 	const patience, pause = 20 * time.Second, 200 * time.Millisecond
+	hashes, err := r.Blocks.Marks(ctx, r.first.Folder.Id, hashes)
+	if err != nil {
+		return false
+	}
 	for some := range slices.Chunk(hashes, wire.MaxBlockBatch) {
 		request := &wire.ProbeRequest{}
 		for _, hash := range some {

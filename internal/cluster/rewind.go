@@ -75,6 +75,7 @@ func (a *Admin) recommit(ctx context.Context, order *wire.Order, ops []*wire.Op,
 	}
 	slices.SortFunc(hashes, func(a, b wire.Hash) int { return bytes.Compare(a[:], b[:]) })
 	hashes = slices.Compact(hashes)
+	proof := a.Blocks.Prove(folder)
 	for read := false; ; read = true {
 		epoch, err := a.Meta.Epoch(ctx, wire.ShardOf(folder))
 		if err != nil {
@@ -82,20 +83,26 @@ func (a *Admin) recommit(ctx context.Context, order *wire.Order, ops []*wire.Op,
 		}
 		unsure := hashes
 		if read { // Reading them all again could take until the next collection, and so for ever.
-			if unsure, err = a.Blocks.Present(ctx, folder, epoch, hashes); err != nil {
+			if unsure, err = proof.Present(ctx, epoch, hashes); err != nil {
 				return nil, err
 			}
 		}
-		if missing, err := a.Blocks.Secure(ctx, folder, epoch, unsure); err != nil {
+		if missing, err := proof.Secure(ctx, epoch, unsure); err != nil {
 			return nil, err
 		} else if len(missing) > 0 && first != nil {
 			return a.recommitWithout(ctx, order, ops, first, missing)
 		} else if len(missing) > 0 {
 			return nil, fmt.Errorf("%d blocks of the old revisions are no longer on the servers", len(missing))
 		}
-		reply, err := a.Meta.Commit(ctx, &wire.ShardCommit{Folder: folder, Device: cmp.Or(order.Author, a.author()), Ops: ops, Epoch: epoch, SentNs: time.Now().UnixNano()})
+		commit := &wire.ShardCommit{Folder: folder, Device: cmp.Or(order.Author, a.author()), Ops: ops, Epoch: epoch, SentNs: time.Now().UnixNano()}
+		if err := proof.Describe(ctx, commit); err != nil {
+			return nil, err
+		}
+		reply, err := a.Meta.Commit(ctx, commit)
 		if !reply.GetReconfirm() {
 			return reply.GetOutcomes(), err
+		} else if _, err := proof.SentBack(ctx, epoch, reply); err != nil {
+			return nil, err
 		}
 	}
 }

@@ -85,11 +85,11 @@ func (e *evidence) addStored(hash wire.Hash, hasReceipt bool) {
 	}
 }
 
-// again is what is left to do for a commit that its shard has sent back. A raised floor explains
-// that, and calls only for new stamps. Otherwise some inherited block is not retained after all.
-func (e evidence) again(floorRaised bool, hasReceipt func(wire.Hash) bool) evidence {
+// again is what is left to do for a commit that its shard has sent back. A raised floor explains that, or a block in
+// the wrong form, and calls only for new stamps. Otherwise some inherited block is not retained after all.
+func (e evidence) again(explained bool, hasReceipt func(wire.Hash) bool) evidence {
 	next := evidence{inline: e.inline, receipted: slices.Concat(e.receipted, e.unknown)}
-	if floorRaised {
+	if explained {
 		next.inherited = e.inherited
 		return next
 	}
@@ -112,13 +112,13 @@ func (s *Server) confirm(ctx context.Context, d *device, job *storing, e evidenc
 	var reread findings
 	if len(e.receipted) > 0 {
 		checks.Go(func() (err error) {
-			absent, err = s.blocks.Present(ctx, job.folder, job.epoch, e.receipted)
+			absent, err = job.proof.Present(ctx, job.epoch, e.receipted)
 			return err
 		})
 	}
 	if len(e.inherited) > 0 {
 		checks.Go(func() (err error) {
-			lost, err = s.blocks.Inherited(ctx, job.folder, job.epoch, e.inherited)
+			lost, err = job.proof.Inherited(ctx, job.epoch, e.inherited)
 			return err
 		})
 	}
@@ -139,7 +139,7 @@ func (s *Server) confirm(ctx context.Context, d *device, job *storing, e evidenc
 // were collected meanwhile. Asking the device for those would send the commit to the back of every line.
 func (s *Server) storeInline(ctx context.Context, job *storing, blocks []*wire.Block) (baseless []wire.Hash, err error) {
 	if job.again && len(blocks) > 0 {
-		gone, err := s.blocks.Present(ctx, job.folder, job.epoch, hashesOf(blocks))
+		gone, err := job.proof.Present(ctx, job.epoch, hashesOf(blocks))
 		if err != nil {
 			return nil, err
 		}
@@ -167,7 +167,7 @@ func cutRuns(hashes []wire.Hash, lengths map[wire.Hash]int) (runs []run) {
 // outlives its request, and holds its place. So a retry goes on from there, and retries cannot pile up on the disks.
 func (s *Server) reread(ctx context.Context, d *device, job *storing, runs []run) (findings, error) {
 	confirm := func(ctx context.Context, r run) ([]wire.Hash, error) {
-		missing, err := s.blocks.Confirm(ctx, job.folder, job.epoch, r.hashes)
+		missing, err := job.proof.Confirm(ctx, job.epoch, r.hashes)
 		if err == nil {
 			s.cache.giveReceipts(job.folder, d, except(slices.Clone(r.hashes), missing))
 		}

@@ -5,6 +5,9 @@ import (
 	"context"
 	"slices"
 
+	"golang.org/x/sync/errgroup"
+
+	"vouch/internal/blocks/blockclient"
 	"vouch/internal/gateway/splicer"
 	"vouch/internal/rpc"
 	"vouch/internal/wire"
@@ -12,15 +15,16 @@ import (
 
 func (s *Server) registerParts(mux *rpc.Mux) {
 	turns := splicer.NewTurns()
+	wire.GatewayReadsLayers.Handle(mux, func(context.Context, *rpc.Conn, *wire.Empty) (*wire.Empty, error) { return new(wire.Empty), nil })
 	wire.GatewayPutSplice.Handle(mux, serveFolder(s, wire.Permission_WRITE, func(ctx context.Context, c *session, request *wire.PutSpliceRequest) (*wire.Empty, error) {
 		return splicer.InTurn(ctx, turns, c.device.peer.Name, func() (*wire.Empty, error) {
-			whole, err := s.blocksFor(c).Join(ctx, request)
+			whole, base, err := s.blocksFor(c).Join(ctx, request)
 			if whole == nil {
 				return new(wire.Empty), err
 			} else if whole.Upload != 0 {
 				return s.put(ctx, c, whole)
 			}
-			return new(wire.Empty), s.putQuietly(ctx, c, whole)
+			return new(wire.Empty), s.putQuietly(ctx, c, whole, base)
 		})
 	}))
 	wire.GatewayGetSplice.Handle(mux, func(replied context.Context, conn *rpc.Conn, request *wire.GetSpliceRequest) (*wire.Splice, error) {
@@ -61,10 +65,11 @@ func (s *Server) findSplice(ctx context.Context, c *session, key blockKey, reque
 	return &wire.Block{Data: data}, err
 }
 
-func (s *Server) putQuietly(ctx context.Context, c *session, request *wire.PutBlockRequest) error {
+func (s *Server) putQuietly(ctx context.Context, c *session, request *wire.PutBlockRequest, base blockclient.Block) error {
 	sh, err := s.servingShard(request.Folder)
 	if err == nil {
-		_, err = s.store(ctx, &storing{folder: request.Folder, epoch: sh.epoch.Load(), lengths: map[wire.Hash]int{}, ahead: true, spliced: true}, request.Blocks)
+		job := &storing{folder: request.Folder, epoch: sh.epoch.Load(), proof: s.blocks.Prove(request.Folder), lengths: map[wire.Hash]int{}, ahead: true, spliced: true, base: base}
+		_, err = s.store(ctx, job, request.Blocks)
 	}
 	if err == nil {
 		s.cache.giveReceipts(request.Folder, c.device, hashesOf(request.Blocks))
@@ -79,4 +84,16 @@ func (s *Server) blocksFor(c *session) splicer.Blocks {
 			return s.fetch(ctx, blockKey{folder: folder, hash: hash}, wire.BlockSize)
 		},
 	}
+}
+
+// allReadLayers is false while another gateway is of the last release, or does not say.
+func (s *Server) allReadLayers(ctx context.Context) bool {
+	var asking errgroup.Group
+	for _, peer := range s.relay.peerClients() {
+		asking.Go(func() error {
+			_, err := wire.GatewayReadsLayers.Do(ctx, peer, new(wire.Empty))
+			return err
+		})
+	}
+	return asking.Wait() == nil
 }

@@ -118,14 +118,14 @@ func (s *Server) supplyPeer(ctx context.Context, _ *rpc.Conn, request *wire.GetB
 }
 
 // restore stores again whichever lost blocks the cache or a member here has.
+// Members have a base or a layer only within a block that was made of it, which then does without.
 func (s *Server) restore(ctx context.Context, _ *rpc.Conn, wanted *wire.Wanted) (*wire.Empty, error) {
+	var lost []wire.Hash
 	for _, hash := range wire.SplitHashes(wanted.Hashes) {
-		data, err := blockcodec.Decode(s.cache.get(blockKey{folder: wanted.Folder, hash: hash}), nil)
-		if err != nil {
-			block, _ := s.askMembers(ctx, &wire.GetBlockRequest{Folder: wanted.Folder, Hash: hash[:]})
-			if data, err = blockcodec.Decode(block, nil); err != nil {
-				continue
-			}
+		data := s.atHand(ctx, wanted.Folder, hash)
+		if data == nil {
+			lost = append(lost, hash)
+			continue
 		}
 		epoch, err := s.meta.Epoch(ctx, wire.ShardOf(wanted.Folder))
 		if err == nil {
@@ -136,5 +136,25 @@ func (s *Server) restore(ctx context.Context, _ *rpc.Conn, wanted *wire.Wanted) 
 		}
 		s.log.Info("restored a lost block", "folder", wanted.Folder, "block", hash)
 	}
-	return &wire.Empty{}, nil
+	if len(lost) == 0 {
+		return &wire.Empty{}, nil
+	}
+	return &wire.Empty{}, s.blocks.Each(ctx, wanted.Folder, lost, func(l *wire.Layered) error {
+		block := blockclient.Block{Hash: wire.Hash(l.Hash)}
+		if block.Data = s.atHand(ctx, wanted.Folder, block.Hash); block.Data == nil {
+			return nil
+		}
+		s.log.Info("storing a block whole, since it rests on a lost one", "folder", wanted.Folder, "block", block.Hash)
+		return s.blocks.Flatten(ctx, wanted.Folder, block)
+	})
+}
+
+// atHand returns a block's bytes from the cache or a member here, or nil.
+func (s *Server) atHand(ctx context.Context, folder uint64, hash wire.Hash) []byte {
+	data, err := blockcodec.Decode(s.cache.get(blockKey{folder: folder, hash: hash}), nil)
+	if err != nil {
+		block, _ := s.askMembers(ctx, &wire.GetBlockRequest{Folder: folder, Hash: hash[:]})
+		data, _ = blockcodec.Decode(block, nil)
+	}
+	return data
 }

@@ -11,6 +11,7 @@ import (
 
 	"vouch/internal/blockcodec"
 	"vouch/internal/blocks/blockclient"
+	"vouch/internal/blocks/layers"
 	"vouch/internal/gateway/window"
 	"vouch/internal/rpc"
 	"vouch/internal/wire"
@@ -33,7 +34,10 @@ func (s *Server) missing(ctx context.Context, c *session, request *wire.MissingR
 		return nil, refusal
 	}
 	var e evidence
-	job := &storing{folder: folder, epoch: sh.epoch.Load(), lengths: make(map[wire.Hash]int, len(hashes))}
+	job := &storing{folder: folder, epoch: sh.epoch.Load(), proof: s.blocks.Prove(folder), lengths: make(map[wire.Hash]int, len(hashes))}
+	if err := job.proof.Asked(ctx, job.epoch, hashes); err != nil {
+		return nil, err
+	}
 	for i, hash := range hashes {
 		job.lengths[hash] = int(lengths[i])
 		e.addStored(hash, s.cache.hasReceipt(folder, c.device, hash))
@@ -110,6 +114,8 @@ func checkBlocks(blocks []*wire.Block) error {
 type storing struct {
 	server        *Server
 	folder, epoch uint64
+	proof         *layers.Proof              // If nil, blocks are stored whole, since other gateways may be asked for them before their commit.
+	base          blockclient.Block          // What a splice is a patch to, if anything.
 	spliced       bool                       // Members probably have their bytes too, so they go with no update.
 	ahead         bool                       // Of a commit.
 	again         bool                       // They have been stored under an earlier epoch.
@@ -193,7 +199,7 @@ func (job *storing) storeBatch(ctx context.Context, blocks []*wire.Block) error 
 	s, bytes := job.server, 0
 	var plain []blockclient.Block
 	for _, block := range blocks {
-		data, err := job.decode(ctx, block)
+		data, base, err := job.decode(ctx, block)
 		if err != nil {
 			return err
 		}
@@ -202,7 +208,11 @@ func (job *storing) storeBatch(ctx context.Context, blocks []*wire.Block) error 
 		}
 		key := blockKey{folder: job.folder, hash: wire.Hash(block.Hash)}
 		s.cache.looks.note(key.hash, data)
-		plain, bytes = append(plain, blockclient.Decoded(block, data)), bytes+len(data)
+		stored := blockclient.Decoded(block, data)
+		if job.proof != nil {
+			stored = job.proof.Shorten(ctx, job.epoch, stored, base)
+		}
+		plain, bytes = append(plain, stored), bytes+len(stored.Data)
 		if len(block.Data) <= wire.MaxInlineBlockBytes && !job.spliced {
 			if len(block.Data) < rpc.RequestBytes(ctx)*3/4 {
 				block = block.CloneVT() // Or the cache would keep much more of the request alive than it counts.
@@ -224,15 +234,15 @@ func (job *storing) storeBatch(ctx context.Context, blocks []*wire.Block) error 
 }
 
 // decode returns nil for a patch that the device has to replace with the whole block.
-func (job *storing) decode(ctx context.Context, block *wire.Block) (data []byte, err error) {
+func (job *storing) decode(ctx context.Context, block *wire.Block) (data []byte, base blockclient.Block, err error) {
 	hash := wire.Hash(block.Hash)
-	var base []byte
-	if block.Patch != nil {
-		base, err = job.server.readPlain(ctx, job.folder, wire.Hash(block.Patch.Base))
+	if base = job.base; block.Patch != nil {
+		base.Hash = wire.Hash(block.Patch.Base)
+		base.Data, err = job.server.readPlain(ctx, job.folder, base.Hash)
 	}
 	if err == nil {
-		if data, err = blockcodec.Decode(block, base); err != nil {
-			return nil, rpc.Errorf(rpc.Corrupt, "%v", err)
+		if data, err = blockcodec.Decode(block, base.Data); err != nil {
+			return nil, base, rpc.Errorf(rpc.Corrupt, "%v", err)
 		}
 	}
 	job.mu.Lock()
@@ -241,10 +251,10 @@ func (job *storing) decode(ctx context.Context, block *wire.Block) (data []byte,
 	switch {
 	case err != nil:
 		job.baseless = append(job.baseless, hash)
-		return nil, nil
+		return nil, base, nil
 	case len(data) == 0, known && len(data) != want:
-		return nil, rpc.Errorf(rpc.Invalid, "block %s has %d bytes, which does not fit its file's size", hash, len(data))
+		return nil, base, rpc.Errorf(rpc.Invalid, "block %s has %d bytes, which does not fit its file's size", hash, len(data))
 	}
 	job.lengths[hash] = len(data)
-	return data, nil
+	return data, base, nil
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"vouch/internal/meta/folder"
+	"vouch/internal/meta/formats"
 	"vouch/internal/meta/kv"
 	"vouch/internal/rpc"
 	"vouch/internal/wire"
@@ -18,6 +19,7 @@ func (s *Server) registerShardCalls(mux *rpc.Mux) {
 	wire.MetaSnapshot.Handle(mux, folderRead(s, folder.Snapshot))
 	wire.MetaHistory.Handle(mux, folderRead(s, folder.History))
 	wire.MetaFind.Handle(mux, folderRead(s, folder.Find))
+	wire.MetaLayered.Handle(mux, s.layered)
 	wire.MetaWitness.Handle(mux, s.witness)
 	wire.MetaRewind.Handle(mux, s.rewind)
 	s.registerBrakeCalls(mux)
@@ -35,7 +37,11 @@ func (s *Server) registerShardCalls(mux *rpc.Mux) {
 				return nil, err
 			}
 		}
-		keys, err := folder.Unreferenced(r, keys)
+		filter := folder.Unreferenced
+		if request.InAnyForm {
+			filter = folder.Unnamed
+		}
+		keys, err := filter(r, keys)
 		return &wire.KeysReply{Keys: wire.JoinKeys(keys)}, err
 	}))
 	wire.MetaRetained.Handle(mux, shardRead(s, func(r kv.Reader, request *wire.KeysRequest) (*wire.KeysReply, error) {
@@ -116,4 +122,12 @@ func (s *Server) heads(ctx context.Context, _ *rpc.Conn, request *wire.HeadsRequ
 		}
 	}
 	return readShard(ctx, s, shard, func(r kv.Reader) (*wire.HeadsReply, error) { return folder.Heads(r, request) })
+}
+
+func (s *Server) layered(ctx context.Context, conn *rpc.Conn, request *wire.LayeredRequest) (*wire.LayeredReply, error) {
+	reply, err := folderRead(s, folder.Layered)(ctx, conn, request)
+	if err == nil && len(request.Hashes) == 0 {
+		reply.Takes = s.commandFormat(wire.ShardOf(request.Folder)) >= formats.Layers
+	}
+	return reply, err
 }

@@ -23,7 +23,7 @@ func (s *Server) collect(ctx context.Context, _ *rpc.Conn, request *wire.CacheCo
 	}
 	for shard, all := range byShard {
 		for keys := range slices.Chunk(all, wire.MaxBlockBatch) {
-			garbage, err := s.meta.Unreferenced(ctx, shard, keys)
+			garbage, err := s.meta.Unnamed(ctx, shard, keys)
 			if err != nil {
 				return nil, err
 			}

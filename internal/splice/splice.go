@@ -55,6 +55,20 @@ func Length(s *wire.Splice) (length int) {
 	return length
 }
 
+// Patched returns the source that has most of a splice's bytes in the places that they keep, or nil if none has any.
+func Patched(s *wire.Splice) (source *wire.SpliceSource) {
+	inPlace, most, at := map[uint32]int{}, 0, 0
+	for _, stretch := range s.Stretches {
+		if stretch.Source > 0 && int(stretch.Source) <= len(s.Sources) && int(stretch.Offset) == at {
+			if inPlace[stretch.Source] += int(stretch.Length); inPlace[stretch.Source] > most {
+				source, most = s.Sources[stretch.Source-1], inPlace[stretch.Source]
+			}
+		}
+		at += int(stretch.Length)
+	}
+	return source
+}
+
 // Join returns a splice's bytes, unchecked. It reads each source once, and several at a time.
 func Join(s *wire.Splice, read func(*wire.SpliceSource) ([]byte, error)) ([]byte, error) {
 	if err := Check(s); err != nil {

@@ -12,3 +12,9 @@ var (
 	GatewayGetPart   = rpc.NewCall[PartRequest, Part](562, "get a part", identity.Device).Bulk()
 	ReadPart         = rpc.NewCall[PartRequest, Part](563, "read a part", identity.Gateway).Bulk()
 )
+
+// The calls about layered blocks. A gateway that answers GatewayReadsLayers can read them.
+var (
+	MetaLayered        = rpc.NewCall[LayeredRequest, LayeredReply](1180, "meta.layered", metaFolderUser...)
+	GatewayReadsLayers = rpc.NewCall[Empty, Empty](1181, "reads layers", identity.Gateway)
+)

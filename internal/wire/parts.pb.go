@@ -471,6 +471,237 @@ func (x *Part) GetProof() []byte {
 	return nil
 }
 
+// Layered is a block that is kept as others: see package blocks/layers.
+type Layered struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Hash    []byte                 `protobuf:"bytes,1,opt,name=hash,proto3" json:"hash,omitempty"`               // Left out of a shard's row.
+	Sources []byte                 `protobuf:"bytes,2,opt,name=sources,proto3" json:"sources,omitempty"`         // The hashes of its base, then of each layer. With none, a commit says that the block is whole from now on.
+	Lengths []uint32               `protobuf:"varint,3,rep,packed,name=lengths,proto3" json:"lengths,omitempty"` // One for each source.
+	// A shard keeps the rest.
+	Size          uint32 `protobuf:"varint,4,opt,name=size,proto3" json:"size,omitempty"`
+	References    uint64 `protobuf:"varint,5,opt,name=references,proto3" json:"references,omitempty"` // As for a stored block.
+	File          uint64 `protobuf:"varint,6,opt,name=file,proto3" json:"file,omitempty"`             // The last to name it.
+	Shared        bool   `protobuf:"varint,7,opt,name=shared,proto3" json:"shared,omitempty"`         // Another has too.
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Layered) Reset() {
+	*x = Layered{}
+	mi := &file_parts_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Layered) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Layered) ProtoMessage() {}
+
+func (x *Layered) ProtoReflect() protoreflect.Message {
+	mi := &file_parts_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Layered.ProtoReflect.Descriptor instead.
+func (*Layered) Descriptor() ([]byte, []int) {
+	return file_parts_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *Layered) GetHash() []byte {
+	if x != nil {
+		return x.Hash
+	}
+	return nil
+}
+
+func (x *Layered) GetSources() []byte {
+	if x != nil {
+		return x.Sources
+	}
+	return nil
+}
+
+func (x *Layered) GetLengths() []uint32 {
+	if x != nil {
+		return x.Lengths
+	}
+	return nil
+}
+
+func (x *Layered) GetSize() uint32 {
+	if x != nil {
+		return x.Size
+	}
+	return 0
+}
+
+func (x *Layered) GetReferences() uint64 {
+	if x != nil {
+		return x.References
+	}
+	return 0
+}
+
+func (x *Layered) GetFile() uint64 {
+	if x != nil {
+		return x.File
+	}
+	return 0
+}
+
+func (x *Layered) GetShared() bool {
+	if x != nil {
+		return x.Shared
+	}
+	return false
+}
+
+// LayeredRequest asks which of some blocks are layered. With `after`, it asks for a page of all of a folder's instead.
+type LayeredRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Folder        uint64                 `protobuf:"varint,1,opt,name=folder,proto3" json:"folder,omitempty"`
+	Hashes        []byte                 `protobuf:"bytes,2,opt,name=hashes,proto3" json:"hashes,omitempty"`
+	After         []byte                 `protobuf:"bytes,3,opt,name=after,proto3,oneof" json:"after,omitempty"`
+	HeldOn        []byte                 `protobuf:"bytes,4,opt,name=held_on,json=heldOn,proto3" json:"held_on,omitempty"` // If set, a page has only blocks that have one of these sources, and that a file may have now.
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LayeredRequest) Reset() {
+	*x = LayeredRequest{}
+	mi := &file_parts_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LayeredRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LayeredRequest) ProtoMessage() {}
+
+func (x *LayeredRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_parts_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LayeredRequest.ProtoReflect.Descriptor instead.
+func (*LayeredRequest) Descriptor() ([]byte, []int) {
+	return file_parts_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *LayeredRequest) GetFolder() uint64 {
+	if x != nil {
+		return x.Folder
+	}
+	return 0
+}
+
+func (x *LayeredRequest) GetHashes() []byte {
+	if x != nil {
+		return x.Hashes
+	}
+	return nil
+}
+
+func (x *LayeredRequest) GetAfter() []byte {
+	if x != nil {
+		return x.After
+	}
+	return nil
+}
+
+func (x *LayeredRequest) GetHeldOn() []byte {
+	if x != nil {
+		return x.HeldOn
+	}
+	return nil
+}
+
+type LayeredReply struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Blocks        []*Layered             `protobuf:"bytes,1,rep,name=blocks,proto3" json:"blocks,omitempty"`
+	Next          []byte                 `protobuf:"bytes,2,opt,name=next,proto3" json:"next,omitempty"`    // The next page's `after`, if there is one.
+	Takes         bool                   `protobuf:"varint,3,opt,name=takes,proto3" json:"takes,omitempty"` // The shard's format has layered blocks.
+	Has           bool                   `protobuf:"varint,4,opt,name=has,proto3" json:"has,omitempty"`     // Some folder of the shard has one. Both are set only for a request that names no block.
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LayeredReply) Reset() {
+	*x = LayeredReply{}
+	mi := &file_parts_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LayeredReply) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LayeredReply) ProtoMessage() {}
+
+func (x *LayeredReply) ProtoReflect() protoreflect.Message {
+	mi := &file_parts_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LayeredReply.ProtoReflect.Descriptor instead.
+func (*LayeredReply) Descriptor() ([]byte, []int) {
+	return file_parts_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *LayeredReply) GetBlocks() []*Layered {
+	if x != nil {
+		return x.Blocks
+	}
+	return nil
+}
+
+func (x *LayeredReply) GetNext() []byte {
+	if x != nil {
+		return x.Next
+	}
+	return nil
+}
+
+func (x *LayeredReply) GetTakes() bool {
+	if x != nil {
+		return x.Takes
+	}
+	return false
+}
+
+func (x *LayeredReply) GetHas() bool {
+	if x != nil {
+		return x.Has
+	}
+	return false
+}
+
 var File_parts_proto protoreflect.FileDescriptor
 
 const file_parts_proto_rawDesc = "" +
@@ -508,7 +739,28 @@ const file_parts_proto_rawDesc = "" +
 	"\x06length\x18\x05 \x01(\rR\x06length\"0\n" +
 	"\x04Part\x12\x12\n" +
 	"\x04data\x18\x01 \x01(\fR\x04data\x12\x14\n" +
-	"\x05proof\x18\x02 \x01(\fR\x05proofB\x15Z\x13vouch/internal/wireb\x06proto3"
+	"\x05proof\x18\x02 \x01(\fR\x05proof\"\xb1\x01\n" +
+	"\aLayered\x12\x12\n" +
+	"\x04hash\x18\x01 \x01(\fR\x04hash\x12\x18\n" +
+	"\asources\x18\x02 \x01(\fR\asources\x12\x18\n" +
+	"\alengths\x18\x03 \x03(\rR\alengths\x12\x12\n" +
+	"\x04size\x18\x04 \x01(\rR\x04size\x12\x1e\n" +
+	"\n" +
+	"references\x18\x05 \x01(\x04R\n" +
+	"references\x12\x12\n" +
+	"\x04file\x18\x06 \x01(\x04R\x04file\x12\x16\n" +
+	"\x06shared\x18\a \x01(\bR\x06shared\"~\n" +
+	"\x0eLayeredRequest\x12\x16\n" +
+	"\x06folder\x18\x01 \x01(\x04R\x06folder\x12\x16\n" +
+	"\x06hashes\x18\x02 \x01(\fR\x06hashes\x12\x19\n" +
+	"\x05after\x18\x03 \x01(\fH\x00R\x05after\x88\x01\x01\x12\x17\n" +
+	"\aheld_on\x18\x04 \x01(\fR\x06heldOnB\b\n" +
+	"\x06_after\"r\n" +
+	"\fLayeredReply\x12&\n" +
+	"\x06blocks\x18\x01 \x03(\v2\x0e.vouch.LayeredR\x06blocks\x12\x12\n" +
+	"\x04next\x18\x02 \x01(\fR\x04next\x12\x14\n" +
+	"\x05takes\x18\x03 \x01(\bR\x05takes\x12\x10\n" +
+	"\x03has\x18\x04 \x01(\bR\x03hasB\x15Z\x13vouch/internal/wireb\x06proto3"
 
 var (
 	file_parts_proto_rawDescOnce sync.Once
@@ -522,7 +774,7 @@ func file_parts_proto_rawDescGZIP() []byte {
 	return file_parts_proto_rawDescData
 }
 
-var file_parts_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_parts_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_parts_proto_goTypes = []any{
 	(*Splice)(nil),           // 0: vouch.Splice
 	(*SpliceSource)(nil),     // 1: vouch.SpliceSource
@@ -531,16 +783,20 @@ var file_parts_proto_goTypes = []any{
 	(*GetSpliceRequest)(nil), // 4: vouch.GetSpliceRequest
 	(*PartRequest)(nil),      // 5: vouch.PartRequest
 	(*Part)(nil),             // 6: vouch.Part
+	(*Layered)(nil),          // 7: vouch.Layered
+	(*LayeredRequest)(nil),   // 8: vouch.LayeredRequest
+	(*LayeredReply)(nil),     // 9: vouch.LayeredReply
 }
 var file_parts_proto_depIdxs = []int32{
 	1, // 0: vouch.Splice.sources:type_name -> vouch.SpliceSource
 	2, // 1: vouch.Splice.stretches:type_name -> vouch.Stretch
 	0, // 2: vouch.PutSpliceRequest.splice:type_name -> vouch.Splice
-	3, // [3:3] is the sub-list for method output_type
-	3, // [3:3] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	7, // 3: vouch.LayeredReply.blocks:type_name -> vouch.Layered
+	4, // [4:4] is the sub-list for method output_type
+	4, // [4:4] is the sub-list for method input_type
+	4, // [4:4] is the sub-list for extension type_name
+	4, // [4:4] is the sub-list for extension extendee
+	0, // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_parts_proto_init() }
@@ -548,13 +804,14 @@ func file_parts_proto_init() {
 	if File_parts_proto != nil {
 		return
 	}
+	file_parts_proto_msgTypes[8].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_parts_proto_rawDesc), len(file_parts_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   7,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

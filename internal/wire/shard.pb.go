@@ -25,18 +25,21 @@ const (
 
 // ShardCommit is a commit whose blocks a gateway has confirmed on two servers.
 type ShardCommit struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Folder        uint64                 `protobuf:"varint,1,opt,name=folder,proto3" json:"folder,omitempty"`
-	Device        string                 `protobuf:"bytes,2,opt,name=device,proto3" json:"device,omitempty"`
-	Ops           []*Op                  `protobuf:"bytes,3,rep,name=ops,proto3" json:"ops,omitempty"`
-	Epoch         uint64                 `protobuf:"varint,4,opt,name=epoch,proto3" json:"epoch,omitempty"`                           // The lowest stamp among the confirmations.
-	Unstamped     []byte                 `protobuf:"bytes,5,opt,name=unstamped,proto3" json:"unstamped,omitempty"`                    // Hashes only checked for presence; they must still be retained.
-	SentNs        int64                  `protobuf:"fixed64,6,opt,name=sent_ns,json=sentNs,proto3" json:"sent_ns,omitempty"`          // As in CommitRequest.
-	Looks         []uint64               `protobuf:"fixed64,14,rep,packed,name=looks,proto3" json:"looks,omitempty"`                  // A brake.Look for each op, or none.
-	BrakeUsed     int64                  `protobuf:"varint,15,opt,name=brake_used,json=brakeUsed,proto3" json:"brake_used,omitempty"` // What the device has used of its thresholds in other folders, as in Brake.
-	Ticket        *uint64                `protobuf:"varint,41,opt,name=ticket,proto3,oneof" json:"ticket,omitempty"`                  // As in CommitRequest.
-	Cursor        *Cursor                `protobuf:"bytes,150,opt,name=cursor,proto3" json:"cursor,omitempty"`                        // As in CommitRequest.
-	User          string                 `protobuf:"bytes,160,opt,name=user,proto3" json:"user,omitempty"`                            // As in Revision.
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Folder    uint64                 `protobuf:"varint,1,opt,name=folder,proto3" json:"folder,omitempty"`
+	Device    string                 `protobuf:"bytes,2,opt,name=device,proto3" json:"device,omitempty"`
+	Ops       []*Op                  `protobuf:"bytes,3,rep,name=ops,proto3" json:"ops,omitempty"`
+	Epoch     uint64                 `protobuf:"varint,4,opt,name=epoch,proto3" json:"epoch,omitempty"`                           // The lowest stamp among the confirmations.
+	Unstamped []byte                 `protobuf:"bytes,5,opt,name=unstamped,proto3" json:"unstamped,omitempty"`                    // Hashes only checked for presence; they must still be retained.
+	SentNs    int64                  `protobuf:"fixed64,6,opt,name=sent_ns,json=sentNs,proto3" json:"sent_ns,omitempty"`          // As in CommitRequest.
+	Looks     []uint64               `protobuf:"fixed64,14,rep,packed,name=looks,proto3" json:"looks,omitempty"`                  // A brake.Look for each op, or none.
+	BrakeUsed int64                  `protobuf:"varint,15,opt,name=brake_used,json=brakeUsed,proto3" json:"brake_used,omitempty"` // What the device has used of its thresholds in other folders, as in Brake.
+	Ticket    *uint64                `protobuf:"varint,41,opt,name=ticket,proto3,oneof" json:"ticket,omitempty"`                  // As in CommitRequest.
+	Cursor    *Cursor                `protobuf:"bytes,150,opt,name=cursor,proto3" json:"cursor,omitempty"`                        // As in CommitRequest.
+	User      string                 `protobuf:"bytes,160,opt,name=user,proto3" json:"user,omitempty"`                            // As in Revision.
+	// Blocks whose sources are stamped, or that are and have been layered so far. A commit may have these and no ops.
+	// Those with sources are in `unstamped` too, so that a shard of an earlier format sends the commit back.
+	Layered       []*Layered `protobuf:"bytes,60,rep,name=layered,proto3" json:"layered,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -148,6 +151,13 @@ func (x *ShardCommit) GetUser() string {
 	return ""
 }
 
+func (x *ShardCommit) GetLayered() []*Layered {
+	if x != nil {
+		return x.Layered
+	}
+	return nil
+}
+
 type ShardCommitReply struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Outcomes []*Outcome             `protobuf:"bytes,1,rep,name=outcomes,proto3" json:"outcomes,omitempty"`
@@ -160,6 +170,7 @@ type ShardCommitReply struct {
 	Brake         *Brake    `protobuf:"bytes,15,opt,name=brake,proto3" json:"brake,omitempty"`                        // Set if the commit counted against the device.
 	QueuedNs      int64     `protobuf:"varint,40,opt,name=queued_ns,json=queuedNs,proto3" json:"queued_ns,omitempty"` // How long it waited for the leader's processors, and not for a disk or a follower.
 	Ticket        uint64    `protobuf:"varint,41,opt,name=ticket,proto3" json:"ticket,omitempty"`                     // As in CommitReply. Nothing was committed or remembered.
+	Misformed     []byte    `protobuf:"bytes,60,opt,name=misformed,proto3" json:"misformed,omitempty"`                // With `reconfirm`: blocks that were confirmed whole and are retained in layers, or the reverse.
 	Diverged      bool      `protobuf:"varint,150,opt,name=diverged,proto3" json:"diverged,omitempty"`                // The log lacks the cursor. Nothing was committed or remembered.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -249,6 +260,13 @@ func (x *ShardCommitReply) GetTicket() uint64 {
 		return x.Ticket
 	}
 	return 0
+}
+
+func (x *ShardCommitReply) GetMisformed() []byte {
+	if x != nil {
+		return x.Misformed
+	}
+	return nil
 }
 
 func (x *ShardCommitReply) GetDiverged() bool {
@@ -925,6 +943,7 @@ type KeysRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
 	Keys          []byte                 `protobuf:"bytes,2,opt,name=keys,proto3" json:"keys,omitempty"`
+	InAnyForm     bool                   `protobuf:"varint,60,opt,name=in_any_form,json=inAnyForm,proto3" json:"in_any_form,omitempty"` // A layered block counts as referenced, though no copy of it is needed.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -971,6 +990,13 @@ func (x *KeysRequest) GetKeys() []byte {
 		return x.Keys
 	}
 	return nil
+}
+
+func (x *KeysRequest) GetInAnyForm() bool {
+	if x != nil {
+		return x.InAnyForm
+	}
+	return false
 }
 
 type KeysReply struct {
@@ -1302,7 +1328,7 @@ var File_shard_proto protoreflect.FileDescriptor
 
 const file_shard_proto_rawDesc = "" +
 	"\n" +
-	"\vshard.proto\x12\x05vouch\x1a\vmodel.proto\x1a\vbrake.proto\x1a\rhistory.proto\x1a\vlocks.proto\"\xc1\x02\n" +
+	"\vshard.proto\x12\x05vouch\x1a\vmodel.proto\x1a\vbrake.proto\x1a\rhistory.proto\x1a\vlocks.proto\x1a\vparts.proto\"\xeb\x02\n" +
 	"\vShardCommit\x12\x16\n" +
 	"\x06folder\x18\x01 \x01(\x04R\x06folder\x12\x16\n" +
 	"\x06device\x18\x02 \x01(\tR\x06device\x12\x1b\n" +
@@ -1315,8 +1341,9 @@ const file_shard_proto_rawDesc = "" +
 	"brake_used\x18\x0f \x01(\x03R\tbrakeUsed\x12\x1b\n" +
 	"\x06ticket\x18) \x01(\x04H\x00R\x06ticket\x88\x01\x01\x12&\n" +
 	"\x06cursor\x18\x96\x01 \x01(\v2\r.vouch.CursorR\x06cursor\x12\x13\n" +
-	"\x04user\x18\xa0\x01 \x01(\tR\x04userB\t\n" +
-	"\a_ticket\"\xb3\x02\n" +
+	"\x04user\x18\xa0\x01 \x01(\tR\x04user\x12(\n" +
+	"\alayered\x18< \x03(\v2\x0e.vouch.LayeredR\alayeredB\t\n" +
+	"\a_ticket\"\xd1\x02\n" +
 	"\x10ShardCommitReply\x12*\n" +
 	"\boutcomes\x18\x01 \x03(\v2\x0e.vouch.OutcomeR\boutcomes\x12\x1c\n" +
 	"\treconfirm\x18\x02 \x01(\bR\treconfirm\x12\x14\n" +
@@ -1325,7 +1352,8 @@ const file_shard_proto_rawDesc = "" +
 	"\tunlimited\x18\x05 \x01(\bR\tunlimited\x12\"\n" +
 	"\x05brake\x18\x0f \x01(\v2\f.vouch.BrakeR\x05brake\x12\x1b\n" +
 	"\tqueued_ns\x18( \x01(\x03R\bqueuedNs\x12\x16\n" +
-	"\x06ticket\x18) \x01(\x04R\x06ticket\x12\x1b\n" +
+	"\x06ticket\x18) \x01(\x04R\x06ticket\x12\x1c\n" +
+	"\tmisformed\x18< \x01(\fR\tmisformed\x12\x1b\n" +
 	"\bdiverged\x18\x96\x01 \x01(\bR\bdiverged\"<\n" +
 	"\bDeferral\x12\x16\n" +
 	"\x06reason\x18\x01 \x01(\tR\x06reason\x12\x18\n" +
@@ -1372,10 +1400,11 @@ const file_shard_proto_rawDesc = "" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\"\"\n" +
 	"\n" +
 	"EpochReply\x12\x14\n" +
-	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\"7\n" +
+	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\"W\n" +
 	"\vKeysRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
-	"\x04keys\x18\x02 \x01(\fR\x04keys\"M\n" +
+	"\x04keys\x18\x02 \x01(\fR\x04keys\x12\x1e\n" +
+	"\vin_any_form\x18< \x01(\bR\tinAnyForm\"M\n" +
 	"\tKeysReply\x12\x12\n" +
 	"\x04keys\x18\x01 \x01(\fR\x04keys\x12\x12\n" +
 	"\x04more\x18\x02 \x01(\bR\x04more\x12\x18\n" +
@@ -1437,32 +1466,34 @@ var file_shard_proto_goTypes = []any{
 	(*GroupStatus)(nil),      // 18: vouch.GroupStatus
 	(*Op)(nil),               // 19: vouch.Op
 	(*Cursor)(nil),           // 20: vouch.Cursor
-	(*Outcome)(nil),          // 21: vouch.Outcome
-	(*Brake)(nil),            // 22: vouch.Brake
-	(*Revision)(nil),         // 23: vouch.Revision
-	(*LockNews)(nil),         // 24: vouch.LockNews
-	(*HistoryMark)(nil),      // 25: vouch.HistoryMark
+	(*Layered)(nil),          // 21: vouch.Layered
+	(*Outcome)(nil),          // 22: vouch.Outcome
+	(*Brake)(nil),            // 23: vouch.Brake
+	(*Revision)(nil),         // 24: vouch.Revision
+	(*LockNews)(nil),         // 25: vouch.LockNews
+	(*HistoryMark)(nil),      // 26: vouch.HistoryMark
 }
 var file_shard_proto_depIdxs = []int32{
 	19, // 0: vouch.ShardCommit.ops:type_name -> vouch.Op
 	20, // 1: vouch.ShardCommit.cursor:type_name -> vouch.Cursor
-	21, // 2: vouch.ShardCommitReply.outcomes:type_name -> vouch.Outcome
-	2,  // 3: vouch.ShardCommitReply.deferral:type_name -> vouch.Deferral
-	22, // 4: vouch.ShardCommitReply.brake:type_name -> vouch.Brake
-	20, // 5: vouch.LogRequest.after:type_name -> vouch.Cursor
-	23, // 6: vouch.LogReply.revisions:type_name -> vouch.Revision
-	8,  // 7: vouch.ShardEvent.commits:type_name -> vouch.FolderCommit
-	23, // 8: vouch.FolderCommit.revisions:type_name -> vouch.Revision
-	24, // 9: vouch.FolderCommit.locks:type_name -> vouch.LockNews
-	0,  // 10: vouch.CommitBatch.commits:type_name -> vouch.ShardCommit
-	1,  // 11: vouch.CommitBatchReply.replies:type_name -> vouch.ShardCommitReply
-	25, // 12: vouch.CommitBatchReply.mark:type_name -> vouch.HistoryMark
-	18, // 13: vouch.MetaStatus.groups:type_name -> vouch.GroupStatus
-	14, // [14:14] is the sub-list for method output_type
-	14, // [14:14] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	21, // 2: vouch.ShardCommit.layered:type_name -> vouch.Layered
+	22, // 3: vouch.ShardCommitReply.outcomes:type_name -> vouch.Outcome
+	2,  // 4: vouch.ShardCommitReply.deferral:type_name -> vouch.Deferral
+	23, // 5: vouch.ShardCommitReply.brake:type_name -> vouch.Brake
+	20, // 6: vouch.LogRequest.after:type_name -> vouch.Cursor
+	24, // 7: vouch.LogReply.revisions:type_name -> vouch.Revision
+	8,  // 8: vouch.ShardEvent.commits:type_name -> vouch.FolderCommit
+	24, // 9: vouch.FolderCommit.revisions:type_name -> vouch.Revision
+	25, // 10: vouch.FolderCommit.locks:type_name -> vouch.LockNews
+	0,  // 11: vouch.CommitBatch.commits:type_name -> vouch.ShardCommit
+	1,  // 12: vouch.CommitBatchReply.replies:type_name -> vouch.ShardCommitReply
+	26, // 13: vouch.CommitBatchReply.mark:type_name -> vouch.HistoryMark
+	18, // 14: vouch.MetaStatus.groups:type_name -> vouch.GroupStatus
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_shard_proto_init() }
@@ -1474,6 +1505,7 @@ func file_shard_proto_init() {
 	file_brake_proto_init()
 	file_history_proto_init()
 	file_locks_proto_init()
+	file_parts_proto_init()
 	file_shard_proto_msgTypes[0].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

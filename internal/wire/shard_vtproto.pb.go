@@ -54,6 +54,13 @@ func (m *ShardCommit) CloneVT() *ShardCommit {
 		tmpVal := *rhs
 		r.Ticket = &tmpVal
 	}
+	if rhs := m.Layered; rhs != nil {
+		tmpContainer := make([]*Layered, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.Layered = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -84,6 +91,11 @@ func (m *ShardCommitReply) CloneVT() *ShardCommitReply {
 			tmpContainer[k] = v.CloneVT()
 		}
 		r.Outcomes = tmpContainer
+	}
+	if rhs := m.Misformed; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.Misformed = tmpBytes
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -352,6 +364,7 @@ func (m *KeysRequest) CloneVT() *KeysRequest {
 	}
 	r := new(KeysRequest)
 	r.Shard = m.Shard
+	r.InAnyForm = m.InAnyForm
 	if rhs := m.Keys; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -537,6 +550,23 @@ func (this *ShardCommit) EqualVT(that *ShardCommit) bool {
 	if p, q := this.Ticket, that.Ticket; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
 		return false
 	}
+	if len(this.Layered) != len(that.Layered) {
+		return false
+	}
+	for i, vx := range this.Layered {
+		vy := that.Layered[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &Layered{}
+			}
+			if q == nil {
+				q = &Layered{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
+	}
 	if !this.Cursor.EqualVT(that.Cursor) {
 		return false
 	}
@@ -595,6 +625,9 @@ func (this *ShardCommitReply) EqualVT(that *ShardCommitReply) bool {
 		return false
 	}
 	if this.Ticket != that.Ticket {
+		return false
+	}
+	if string(this.Misformed) != string(that.Misformed) {
 		return false
 	}
 	if this.Diverged != that.Diverged {
@@ -982,6 +1015,9 @@ func (this *KeysRequest) EqualVT(that *KeysRequest) bool {
 	if string(this.Keys) != string(that.Keys) {
 		return false
 	}
+	if this.InAnyForm != that.InAnyForm {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1203,6 +1239,20 @@ func (m *ShardCommit) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xb2
 	}
+	if len(m.Layered) > 0 {
+		for iNdEx := len(m.Layered) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.Layered[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x3
+			i--
+			dAtA[i] = 0xe2
+		}
+	}
 	if m.Ticket != nil {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.Ticket))
 		i--
@@ -1310,6 +1360,15 @@ func (m *ShardCommitReply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x9
 		i--
 		dAtA[i] = 0xb0
+	}
+	if len(m.Misformed) > 0 {
+		i -= len(m.Misformed)
+		copy(dAtA[i:], m.Misformed)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Misformed)))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xe2
 	}
 	if m.Ticket != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Ticket))
@@ -2040,6 +2099,18 @@ func (m *KeysRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.InAnyForm {
+		i--
+		if m.InAnyForm {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xe0
+	}
 	if len(m.Keys) > 0 {
 		i -= len(m.Keys)
 		copy(dAtA[i:], m.Keys)
@@ -2378,6 +2449,12 @@ func (m *ShardCommit) SizeVT() (n int) {
 	if m.Ticket != nil {
 		n += 2 + protohelpers.SizeOfVarint(uint64(*m.Ticket))
 	}
+	if len(m.Layered) > 0 {
+		for _, e := range m.Layered {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
 	if m.Cursor != nil {
 		l = m.Cursor.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -2424,6 +2501,10 @@ func (m *ShardCommitReply) SizeVT() (n int) {
 	}
 	if m.Ticket != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Ticket))
+	}
+	l = len(m.Misformed)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.Diverged {
 		n += 3
@@ -2670,6 +2751,9 @@ func (m *KeysRequest) SizeVT() (n int) {
 	l = len(m.Keys)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.InAnyForm {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3061,6 +3145,40 @@ func (m *ShardCommit) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Ticket = &v
+		case 60:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Layered", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Layered = append(m.Layered, &Layered{})
+			if err := m.Layered[len(m.Layered)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		case 150:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Cursor", wireType)
@@ -3383,6 +3501,40 @@ func (m *ShardCommitReply) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 60:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Misformed", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Misformed = append(m.Misformed[:0], dAtA[iNdEx:postIndex]...)
+			if m.Misformed == nil {
+				m.Misformed = []byte{}
+			}
+			iNdEx = postIndex
 		case 150:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Diverged", wireType)
@@ -4933,6 +5085,26 @@ func (m *KeysRequest) UnmarshalVT(dAtA []byte) error {
 				m.Keys = []byte{}
 			}
 			iNdEx = postIndex
+		case 60:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field InAnyForm", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.InAnyForm = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5930,6 +6102,40 @@ func (m *ShardCommit) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Ticket = &v
+		case 60:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Layered", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Layered = append(m.Layered, &Layered{})
+			if err := m.Layered[len(m.Layered)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		case 150:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Cursor", wireType)
@@ -6256,6 +6462,37 @@ func (m *ShardCommitReply) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 60:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Misformed", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Misformed = dAtA[iNdEx:postIndex]
+			iNdEx = postIndex
 		case 150:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Diverged", wireType)
@@ -7811,6 +8048,26 @@ func (m *KeysRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Keys = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
+		case 60:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field InAnyForm", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.InAnyForm = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

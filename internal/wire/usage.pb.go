@@ -35,6 +35,7 @@ type Usage struct {
 	Quota         uint64                 `protobuf:"varint,5,opt,name=quota,proto3" json:"quota,omitempty"`                                // Zero is none.
 	Uncounted     uint64                 `protobuf:"varint,6,opt,name=uncounted,proto3" json:"uncounted,omitempty"`                        // The log up to here is from an earlier format, and not yet in these figures.
 	Purges        uint64                 `protobuf:"varint,7,opt,name=purges,proto3" json:"purges,omitempty"`                              // Grows with each step of a purge.
+	Layered       uint64                 `protobuf:"varint,60,opt,name=layered,proto3" json:"layered,omitempty"`                           // How many of its blocks are.
 	Erased        uint64                 `protobuf:"varint,8,opt,name=erased,proto3" json:"erased,omitempty"`                              // What `purges` was before the last collection that erased their bytes on every server.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -122,6 +123,13 @@ func (x *Usage) GetUncounted() uint64 {
 func (x *Usage) GetPurges() uint64 {
 	if x != nil {
 		return x.Purges
+	}
+	return 0
+}
+
+func (x *Usage) GetLayered() uint64 {
+	if x != nil {
+		return x.Layered
 	}
 	return 0
 }
@@ -540,7 +548,7 @@ var File_usage_proto protoreflect.FileDescriptor
 
 const file_usage_proto_rawDesc = "" +
 	"\n" +
-	"\vusage.proto\x12\x05vouch\"\x85\x02\n" +
+	"\vusage.proto\x12\x05vouch\"\x9f\x02\n" +
 	"\x05Usage\x12\x14\n" +
 	"\x05files\x18\x01 \x01(\x04R\x05files\x12\x1d\n" +
 	"\n" +
@@ -551,7 +559,8 @@ const file_usage_proto_rawDesc = "" +
 	"save_bytes\x18\t \x01(\x04R\tsaveBytes\x12\x14\n" +
 	"\x05quota\x18\x05 \x01(\x04R\x05quota\x12\x1c\n" +
 	"\tuncounted\x18\x06 \x01(\x04R\tuncounted\x12\x16\n" +
-	"\x06purges\x18\a \x01(\x04R\x06purges\x12\x16\n" +
+	"\x06purges\x18\a \x01(\x04R\x06purges\x12\x18\n" +
+	"\alayered\x18< \x01(\x04R\alayered\x12\x16\n" +
 	"\x06erased\x18\b \x01(\x04R\x06erased\"T\n" +
 	"\x06Upload\x12\x16\n" +
 	"\x06length\x18\x01 \x01(\rR\x06length\x12\x17\n" +

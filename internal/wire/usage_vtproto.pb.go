@@ -32,6 +32,7 @@ func (m *Usage) CloneVT() *Usage {
 	r.Quota = m.Quota
 	r.Uncounted = m.Uncounted
 	r.Purges = m.Purges
+	r.Layered = m.Layered
 	r.Erased = m.Erased
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -222,6 +223,9 @@ func (this *Usage) EqualVT(that *Usage) bool {
 		return false
 	}
 	if this.SaveBytes != that.SaveBytes {
+		return false
+	}
+	if this.Layered != that.Layered {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -454,6 +458,13 @@ func (m *Usage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Layered != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Layered))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xe0
 	}
 	if m.SaveBytes != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SaveBytes))
@@ -922,6 +933,9 @@ func (m *Usage) SizeVT() (n int) {
 	if m.SaveBytes != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.SaveBytes))
 	}
+	if m.Layered != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Layered))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1265,6 +1279,25 @@ func (m *Usage) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.SaveBytes |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 60:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Layered", wireType)
+			}
+			m.Layered = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Layered |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -2413,6 +2446,25 @@ func (m *Usage) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.SaveBytes |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 60:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Layered", wireType)
+			}
+			m.Layered = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Layered |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -55,7 +55,7 @@ func measureCluster(ctx context.Context, dir string) error {
 	if _, err := admin.Meta.FetchMap(ctx); err != nil {
 		return err
 	}
-	b := bench{ctx, admin.Blocks}
+	b := bench{ctx, admin.Blocks.Client}
 	small, large := newBlocks(60_000, smallBytes), newBlocks(256, wire.BlockSize)
 	err = cmp.Or(
 		b.put("warm up", newBlocks(32, wire.BlockSize), 8),

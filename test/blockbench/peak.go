@@ -59,7 +59,7 @@ func measurePeak(ctx context.Context, dir, program string) error {
 		if _, err := admin.Meta.FetchMap(ctx); err != nil {
 			return err
 		}
-		gateways[i] = admin.Blocks
+		gateways[i] = admin.Blocks.Client
 	}
 	var servers []int
 	for _, child := range running.Children {

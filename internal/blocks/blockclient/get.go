@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"math"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -32,13 +33,18 @@ func (c *Client) Get(ctx context.Context, folder uint64, hash wire.Hash) ([]byte
 }
 
 // getStored is GetBlock without the vault.
+func (c *Client) getStored(ctx context.Context, folder uint64, hash wire.Hash) (Block, error) {
+	return c.getUntil(ctx, folder, hash, math.MaxInt)
+}
+
+// getUntil gives up once so many servers have said that they have no good copy.
 //
 // It asks a second server only if the first sends nothing in all the time that the second takes to
 // answer an empty question. If the queue is on this machine's own link, that answer waits in it too.
 //
 // Nothing tells a server whose link is slow from a full link here, except trying another. So one
 // long read of each server is raced at a time, which costs a full link little, and all those of a server that has lost.
-func (c *Client) getStored(ctx context.Context, folder uint64, hash wire.Hash) (Block, error) {
+func (c *Client) getUntil(ctx context.Context, folder uint64, hash wire.Hash, denials int) (Block, error) {
 	peers := c.sources(hash)
 	if len(peers) == 0 {
 		return Block{}, ErrUnavailable
@@ -77,6 +83,8 @@ func (c *Client) getStored(ctx context.Context, folder uint64, hash wire.Hash) (
 				return r.block, nil
 			} else if !hasNoGoodCopy(r.err) {
 				verdict = unavailable(r.err)
+			} else if denials--; denials == 0 {
+				return Block{}, fmt.Errorf("block %s: %w", hash, ErrNotFound)
 			}
 			waiting = without(waiting, r.from)
 			if failed++; r == newest {

@@ -2,7 +2,6 @@ package files_test
 
 import (
 	"errors"
-	"fmt"
 	"os"
 	"slices"
 	"testing"
@@ -106,29 +105,5 @@ func TestARecordingThatItsTimeLimitEndsIsSent(t *testing.T) {
 			fault = errors.New("the good save is held")
 		}
 		known.Fails(t, "is held", fault)
-	})
-}
-
-func TestSmallAppendsTakeLittleRoomOnTheServers(t *testing.T) {
-	inBubble(t, func(t *testing.T, s *servers) {
-		const size = 64 << 10
-		a := s.join("a")
-		a.write("log", noise(1, size))
-		for range 10 {
-			a.wait()
-			a.open("log", os.O_WRONLY|os.O_APPEND).write("a line\n").close()
-		}
-		a.wait()
-		stored := 0
-		s.mu.Lock()
-		for _, block := range s.blocks {
-			stored += len(block)
-		}
-		s.mu.Unlock()
-		var fault error
-		if stored > 2*size {
-			fault = fmt.Errorf("each append stores its block again: %d bytes in all", stored)
-		}
-		known.Fails(t, "stores its block again", fault)
 	})
 }

@@ -6,19 +6,21 @@ import (
 	"maps"
 	"slices"
 
-	"vouch/internal/blocks/blockclient"
+	"vouch/internal/blocks/layers"
 	"vouch/internal/gateway/window"
 	"vouch/internal/meta/metaclient"
 	"vouch/internal/wire"
 )
 
 // Lacking returns those of a request's blocks that the servers cannot find, or cannot read if it asks for that.
-func Lacking(ctx context.Context, blocks *blockclient.Client, rereads *window.Window[uint64], request *wire.HeadsRequest) ([]wire.Hash, error) {
-	folder, hashes := request.Folders[0], wire.SplitHashes(request.Blocks)
+func Lacking(ctx context.Context, blocks *layers.Client, rereads *window.Window[uint64], request *wire.HeadsRequest) ([]wire.Hash, error) {
+	find := inTurn(rereads, blocks.Sound)
 	if !request.Reread {
-		return blocks.Present(ctx, folder, 0, hashes)
+		find = func(ctx context.Context, folder uint64, hashes []wire.Hash) ([]wire.Hash, error) {
+			return blocks.Present(ctx, folder, 0, hashes)
+		}
 	}
-	return inTurn(rereads, blocks.Sound)(ctx, folder, hashes)
+	return blocks.Missing(ctx, request.Folders[0], wire.SplitHashes(request.Blocks), find)
 }
 
 type probe func(ctx context.Context, folder uint64, hashes []wire.Hash) (missing []wire.Hash, _ error)
@@ -51,7 +53,7 @@ func usersOf(retained []*wire.Revision, rereadFrom uint64) (users map[wire.Hash]
 }
 
 // Prove adds to a shard's proof the files whose blocks are missing. The claim names no block itself, so it cannot be used to guess at contents.
-func Prove(ctx context.Context, meta *metaclient.Client, blocks *blockclient.Client, rereads *window.Window[uint64], claim *wire.Claim) ([]*wire.Proof, error) {
+func Prove(ctx context.Context, meta *metaclient.Client, blocks *layers.Client, rereads *window.Window[uint64], claim *wire.Claim) ([]*wire.Proof, error) {
 	find := probe(blocks.Gone)
 	if claim.RereadFrom != 0 {
 		find = inTurn(rereads, blocks.Rotten)
@@ -59,7 +61,7 @@ func Prove(ctx context.Context, meta *metaclient.Client, blocks *blockclient.Cli
 	proofs, err := meta.Prove(ctx, claim)
 	for _, proof := range proofs {
 		users, next := usersOf(proof.Retained, claim.RereadFrom)
-		missing, err := find(ctx, claim.Folder, slices.Collect(maps.Keys(users)))
+		missing, err := blocks.Missing(ctx, claim.Folder, slices.Collect(maps.Keys(users)), find)
 		if err != nil {
 			return nil, err
 		}

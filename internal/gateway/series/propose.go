@@ -77,6 +77,7 @@ func merge(group []*Member) *wire.ShardCommit {
 	merged := &wire.ShardCommit{Folder: first.Folder, Device: first.Device, Epoch: first.Epoch, Ticket: first.Ticket}
 	for _, m := range group {
 		merged.Ops, merged.Unstamped = append(merged.Ops, m.commit.Ops...), append(merged.Unstamped, m.commit.Unstamped...)
+		merged.Layered = append(merged.Layered, m.commit.Layered...)
 		merged.Epoch, merged.SentNs = min(merged.Epoch, m.commit.Epoch), max(merged.SentNs, m.commit.SentNs)
 	}
 	return merged

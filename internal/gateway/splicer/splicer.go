@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"vouch/internal/blockcodec"
+	"vouch/internal/blocks/blockclient"
 	"vouch/internal/rpc"
 	"vouch/internal/splice"
 	"vouch/internal/wire"
@@ -37,20 +38,27 @@ func (b Blocks) read(ctx context.Context, folder uint64, hash wire.Hash) ([]byte
 }
 
 // Join returns the request that puts the whole block, which is yet to be checked against its hash, or nil for no splice.
-func (b Blocks) Join(ctx context.Context, request *wire.PutSpliceRequest) (*wire.PutBlockRequest, error) {
+// It also returns the block of the same folder that it is a patch to, if any.
+func (b Blocks) Join(ctx context.Context, request *wire.PutSpliceRequest) (_ *wire.PutBlockRequest, base blockclient.Block, _ error) {
 	if request.Splice == nil {
-		return nil, nil
+		return nil, base, nil
 	}
+	patched := splice.Patched(request.Splice)
 	data, err := splice.Join(request.Splice, func(source *wire.SpliceSource) ([]byte, error) {
-		return b.read(ctx, cmp.Or(source.Folder, request.Folder), wire.Hash(source.Hash))
+		folder := cmp.Or(source.Folder, request.Folder)
+		data, err := b.read(ctx, folder, wire.Hash(source.Hash))
+		if source == patched && folder == request.Folder {
+			base = blockclient.Block{Hash: wire.Hash(source.Hash), Data: data}
+		}
+		return data, err
 	})
 	if errors.Is(err, splice.ErrMalformed) {
-		return nil, rpc.Errorf(rpc.Invalid, "%v", err)
+		return nil, base, rpc.Errorf(rpc.Invalid, "%v", err)
 	} else if err != nil {
-		return nil, err
+		return nil, base, err
 	}
 	block := blockcodec.Encode(wire.Hash(request.Splice.Hash), data)
-	return &wire.PutBlockRequest{Folder: request.Folder, Blocks: []*wire.Block{block}, Upload: request.Upload, Index: request.Index}, nil
+	return &wire.PutBlockRequest{Folder: request.Folder, Blocks: []*wire.Block{block}, Upload: request.Upload, Index: request.Index}, base, nil
 }
 
 // Find returns a splice with no stretches if the sources have too little of the block.

@@ -102,17 +102,24 @@ type shard struct {
 func (s shard) commit(commit *wire.ShardCommit, timeNs int64) *wire.ShardCommitReply {
 	v := view{s.tx, commit.Folder}
 	reply := &wire.ShardCommitReply{Epoch: s.State.Epoch}
-	if !v.confirmed(commit, s.State.Epoch) {
-		reply.Reconfirm = true
+	offered := s.formsIn(commit)
+	if reply.Reconfirm = !v.confirmed(commit, s.State.Epoch, offered); reply.Reconfirm {
 		return reply
 	}
-	w := &writer{view: v, result: s.Result, tx: s.tx, format: s.format, folder: s.keepUsage(v.state()), period: s.State.Period, device: commit.Device, user: s.author(commit.User), timeNs: timeNs, sentNs: commit.SentNs}
+	w := &writer{view: v, result: s.Result, tx: s.tx, format: s.format, folder: s.keepUsage(v.state()), period: s.State.Period, device: commit.Device, user: s.author(commit.User), timeNs: timeNs, sentNs: commit.SentNs, offered: offered}
+	if reply.Misformed = v.misformed(w.folder.Usage, commit, offered); len(reply.Misformed) > 0 {
+		reply.Reconfirm = true
+		return reply
+	} else if len(commit.Ops) == 0 && len(offered) > 0 {
+		w.reform(commit)
+		return reply
+	}
 	w.keepTimeRising()
 	if reply.Diverged = s.format >= formats.CommitCursors && v.lacks(w.folder, commit.Cursor); reply.Diverged {
 		return reply
 	}
 	reply.Unlimited = w.folder.Usage.GetQuota() == 0
-	if reply.Deferral = v.overQuota(w.folder.Usage, commit.Ops); reply.Deferral != nil {
+	if reply.Deferral = v.overQuota(w.folder.Usage, commit.Ops, offered); reply.Deferral != nil {
 		return reply
 	}
 	if reply.Ticket = w.ticketFor(commit); reply.Ticket != 0 {
@@ -121,6 +128,7 @@ func (s shard) commit(commit *wire.ShardCommit, timeNs int64) *wire.ShardCommitR
 	if w.applyBrake(commit, reply); reply.Deferral != nil {
 		return reply
 	}
+	w.reform(commit)
 	for i, op := range commit.Ops {
 		w.opsLeft, w.look = len(commit.Ops)-1-i, lookOf(commit, i)
 		reply.Outcomes = append(reply.Outcomes, w.run(op))
@@ -132,10 +140,12 @@ func (s shard) commit(commit *wire.ShardCommit, timeNs int64) *wire.ShardCommitR
 // confirmed reports whether no collection, however slow, can remove a block
 // that the commit's new ops name. Each must be stamped at the floor or above,
 // or be named by a retained revision.
-func (v view) confirmed(commit *wire.ShardCommit, floor uint64) bool {
+func (v view) confirmed(commit *wire.ShardCommit, floor uint64, offered forms) bool {
 	stamped := commit.Epoch >= floor
 	if stamped && len(commit.Unstamped) == 0 {
 		return true
+	} else if !stamped && len(offered) > 0 {
+		return false
 	}
 	unstamped := hashSet(commit.Unstamped)
 	for _, op := range commit.Ops {
@@ -145,7 +155,7 @@ func (v view) confirmed(commit *wire.ShardCommit, floor uint64) bool {
 		}
 		// The file's own blocks need no lookup, so a small edit costs little.
 		for _, hash := range subtract(hashes, v.head(op.File).GetContent().GetHashes()) {
-			if (unstamped[hash] || !stamped) && v.references(hash) == 0 {
+			if (unstamped[hash] || !stamped) && offered[hash].IsWhole() && !v.retains(hash) {
 				return false
 			}
 		}
@@ -165,6 +175,8 @@ type writer struct {
 	user   string
 	timeNs int64
 	sentNs int64 // By the device's clock.
+
+	offered forms
 
 	op        *wire.Op   // The one that is being decided.
 	savedNs   int64      // Its save time.

@@ -85,7 +85,7 @@ func (w *writer) horizon(b *wire.Brake, commit *wire.ShardCommit) int64 {
 // rewinds reports an op of a rewind, which can bring back only content that the folder holds.
 func (w *writer) rewinds(op *wire.Op) bool {
 	hashes := op.GetContent().GetHashes()
-	return op.GetOrigin() != nil && (len(hashes) < wire.HashSize || w.references(wire.Hash(hashes)) > 0)
+	return op.GetOrigin() != nil && (len(hashes) < wire.HashSize || w.retains(wire.Hash(hashes)))
 }
 
 // isKeptElsewhere reports an op that destroys only what version control has, or another folder.

@@ -90,7 +90,7 @@ func History(r kv.Reader, request *wire.HistoryRequest) (_ *wire.HistoryReply, e
 }
 
 func (v view) retainsAll(hashes []byte) bool {
-	return !slices.ContainsFunc(wire.SplitHashes(hashes), func(hash wire.Hash) bool { return v.block(hash).references == 0 })
+	return !slices.ContainsFunc(wire.SplitHashes(hashes), func(hash wire.Hash) bool { return !v.retains(hash) })
 }
 
 // mostLikeIDs bounds the lookups for one prefix. A shorter one than that allows is sought in the history.

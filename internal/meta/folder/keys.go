@@ -20,6 +20,7 @@
 //	k folder seq               the revision that this one replaced, which expiry has left to a label
 //	o folder id                Memo, for an op or a revision
 //	b folder hash              how many runs of retained revisions name the block, its length, and its location in the vault
+//	j folder hash              Layered: a block that is retained as others
 //	u folder hash              Upload: a block admitted ahead of its commit
 //	K folder device            Brake
 //	B folder device            a device that is stopped
@@ -63,6 +64,7 @@ const (
 	keptTag      = 'k'
 	memoTag      = 'o'
 	blockTag     = 'b'
+	layeredTag   = 'j'
 	uploadTag    = 'u'
 	brakeTag     = 'K'
 	stopTag      = 'B'

@@ -65,8 +65,8 @@ func (v view) withRoomAgain(usage *wire.Usage) *wire.Usage {
 }
 
 // overQuota looks at blocks only if the files' whole sizes would not fit, and then at those that the commit reads anyway.
-func (v view) overQuota(usage *wire.Usage, ops []*wire.Op) *wire.Deferral {
-	var sizes, needed uint64
+func (v view) overQuota(usage *wire.Usage, ops []*wire.Op, offered forms) *wire.Deferral {
+	sizes, needed := uint64(len(offered))*2*wire.BlockSize, uint64(0)
 	for _, op := range ops {
 		sizes += min(op.GetContent().GetSize(), wire.MaxFileSize)
 	}
@@ -79,10 +79,9 @@ func (v view) overQuota(usage *wire.Usage, ops []*wire.Op) *wire.Deferral {
 			continue
 		}
 		for _, hash := range subtract(op.Content.Hashes, v.head(op.File).GetContent().GetHashes()) {
-			if !seen[hash] && v.references(hash) == 0 {
-				needed, isAgain = needed+lengthIn(op.Content, hash), isAgain && (op.First != nil || op.Lost != nil)
+			if bytes := v.newBytes(hash, lengthIn(op.Content, hash), offered[hash], seen); bytes > 0 {
+				needed, isAgain = needed+bytes, isAgain && (op.First != nil || op.Lost != nil)
 			}
-			seen[hash] = true
 		}
 	}
 	if deferral := fit(usage, 0, needed); deferral != nil && (!isAgain || fit(v.withRoomAgain(usage), 0, needed) != nil) {
@@ -126,7 +125,7 @@ func (v view) admission(usage *wire.Usage, command *wire.UsageCommand) Admission
 	}
 	fresh, added := map[wire.Hash]*wire.Upload{}, &wire.Usage{}
 	for i, hash := range wire.SplitHashes(command.Hashes) {
-		if i >= len(command.Lengths) || v.references(hash) != 0 {
+		if i >= len(command.Lengths) || v.references(hash) != 0 || v.layeredIn(usage, hash) != nil {
 			continue
 		}
 		old := cmp.Or(fresh[hash], v.upload(usage, hash))

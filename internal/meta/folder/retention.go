@@ -191,21 +191,7 @@ func (e *expiry) drop(v view, usage *wire.Usage, earlier, old, next *wire.Revisi
 	e.dropDeparture(v, earlier, old, next)
 	e.tx.Delete(v.chainKey(old.File).Number(old.Seq))
 	for _, hash := range endedRuns(earlier, old, next) {
-		e.budget--
-		switch b := v.block(hash); b.references {
-		case 0:
-			kv.Fail("folder %x has lost its count of block %s", v.id, hash)
-		case 1:
-			e.tx.Delete(v.blockKey(hash))
-			e.catalog().Release(v.id, b.location)
-			e.released = wire.BlockKey{Folder: v.id, Hash: hash}.Append(e.released)
-			if usage != nil {
-				usage.StoredBytes -= b.length
-			}
-		default:
-			b.references--
-			e.tx.Set(v.blockKey(hash), b.encode())
-		}
+		e.unreference(v, usage, hash)
 	}
 }
 

@@ -44,15 +44,8 @@ func lengthIn(c *wire.Content, hash wire.Hash) uint64 {
 func (w *writer) retain(previous, next *wire.Revision) {
 	usage, recalls := w.folder.Usage, w.op.GetMoved() && w.op.Verb != wire.Op_WRITE && w.op.Verb != wire.Op_CREATE
 	for _, hash := range subtract(next.Content.GetHashes(), previous.GetContent().GetHashes()) {
-		b := w.block(hash)
-		if b.references++; b.references == 1 && usage != nil {
-			b.length = lengthIn(next.Content, hash)
-			usage.StoredBytes += b.length
-			w.endUpload(usage, hash)
-			w.result.noteRetained(wire.BlockKey{Folder: w.id, Hash: hash}, b.length)
-		}
-		recalls = recalls || b.references > 1 && (previous != nil || next.Origin != nil)
-		w.tx.Set(w.blockKey(hash), b.encode())
+		isOld := w.reference(hash, lengthIn(next.Content, hash), next.File) > 1
+		recalls = recalls || isOld && (previous != nil || next.Origin != nil)
 	}
 	if recalls {
 		w.noteRecall(next)
