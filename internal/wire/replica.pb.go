@@ -611,7 +611,11 @@ type RaftBatch struct {
 	Format        uint32                 `protobuf:"varint,3,opt,name=format,proto3" json:"format,omitempty"`                                    // The newest format of commands that the sender can apply. Absent means 1.
 	ControlFormat uint32                 `protobuf:"varint,4,opt,name=control_format,json=controlFormat,proto3" json:"control_format,omitempty"` // The same for the control group, whose formats are its own.
 	// Whether the receiver keeps storing the sender's entries well after they are committed. Unset if it cannot tell.
-	Trails        *bool `protobuf:"varint,5,opt,name=trails,proto3,oneof" json:"trails,omitempty"`
+	Trails *bool `protobuf:"varint,5,opt,name=trails,proto3,oneof" json:"trails,omitempty"`
+	// Random for each start of the sender's store. One that gives it also takes batches back along its own connection.
+	Run uint64 `protobuf:"fixed64,95,opt,name=run,proto3" json:"run,omitempty"`
+	// The sender's shortest round trip to as many peers as make a majority with it. Zero if it cannot tell.
+	ReachNs       int64 `protobuf:"varint,96,opt,name=reach_ns,json=reachNs,proto3" json:"reach_ns,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -679,6 +683,20 @@ func (x *RaftBatch) GetTrails() bool {
 		return *x.Trails
 	}
 	return false
+}
+
+func (x *RaftBatch) GetRun() uint64 {
+	if x != nil {
+		return x.Run
+	}
+	return 0
+}
+
+func (x *RaftBatch) GetReachNs() int64 {
+	if x != nil {
+		return x.ReachNs
+	}
+	return 0
 }
 
 // RaftSnapshotChunk is the next part of a copy of a group's state.
@@ -993,13 +1011,15 @@ const file_replica_proto_rawDesc = "" +
 	"replicated\x12\x10\n" +
 	"\x03fit\x18\f \x01(\bR\x03fit\x12\x18\n" +
 	"\ainquiry\x18\r \x01(\x04R\ainquiry\x12)\n" +
-	"\x06report\x18\x0e \x01(\v2\x11.vouch.RaftReportR\x06report\"\xc7\x01\n" +
+	"\x06report\x18\x0e \x01(\v2\x11.vouch.RaftReportR\x06report\"\xf4\x01\n" +
 	"\tRaftBatch\x12.\n" +
 	"\bmessages\x18\x01 \x03(\v2\x12.vouch.RaftMessageR\bmessages\x12#\n" +
 	"\x03map\x18\x02 \x01(\v2\x11.vouch.ClusterMapR\x03map\x12\x16\n" +
 	"\x06format\x18\x03 \x01(\rR\x06format\x12%\n" +
 	"\x0econtrol_format\x18\x04 \x01(\rR\rcontrolFormat\x12\x1b\n" +
-	"\x06trails\x18\x05 \x01(\bH\x00R\x06trails\x88\x01\x01B\t\n" +
+	"\x06trails\x18\x05 \x01(\bH\x00R\x06trails\x88\x01\x01\x12\x10\n" +
+	"\x03run\x18_ \x01(\x06R\x03run\x12\x19\n" +
+	"\breach_ns\x18` \x01(\x03R\areachNsB\t\n" +
 	"\a_trails\"S\n" +
 	"\x11RaftSnapshotChunk\x12\x12\n" +
 	"\x04keys\x18\x01 \x03(\fR\x04keys\x12\x16\n" +

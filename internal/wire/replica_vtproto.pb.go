@@ -5,6 +5,7 @@
 package wire
 
 import (
+	binary "encoding/binary"
 	fmt "fmt"
 	protohelpers "github.com/planetscale/vtprotobuf/protohelpers"
 	proto "google.golang.org/protobuf/proto"
@@ -197,6 +198,8 @@ func (m *RaftBatch) CloneVT() *RaftBatch {
 	r.Map = m.Map.CloneVT()
 	r.Format = m.Format
 	r.ControlFormat = m.ControlFormat
+	r.Run = m.Run
+	r.ReachNs = m.ReachNs
 	if rhs := m.Messages; rhs != nil {
 		tmpContainer := make([]*RaftMessage, len(rhs))
 		for k, v := range rhs {
@@ -627,6 +630,12 @@ func (this *RaftBatch) EqualVT(that *RaftBatch) bool {
 		return false
 	}
 	if p, q := this.Trails, that.Trails; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
+		return false
+	}
+	if this.Run != that.Run {
+		return false
+	}
+	if this.ReachNs != that.ReachNs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1308,6 +1317,21 @@ func (m *RaftBatch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ReachNs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReachNs))
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0x80
+	}
+	if m.Run != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Run))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0xf9
+	}
 	if m.Trails != nil {
 		i--
 		if *m.Trails {
@@ -1841,6 +1865,12 @@ func (m *RaftBatch) SizeVT() (n int) {
 	}
 	if m.Trails != nil {
 		n += 2
+	}
+	if m.Run != 0 {
+		n += 10
+	}
+	if m.ReachNs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ReachNs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3453,6 +3483,35 @@ func (m *RaftBatch) UnmarshalVT(dAtA []byte) error {
 			}
 			b := bool(v != 0)
 			m.Trails = &b
+		case 95:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Run", wireType)
+			}
+			m.Run = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Run = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 96:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReachNs", wireType)
+			}
+			m.ReachNs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ReachNs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5594,6 +5653,35 @@ func (m *RaftBatch) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			b := bool(v != 0)
 			m.Trails = &b
+		case 95:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Run", wireType)
+			}
+			m.Run = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Run = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 96:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReachNs", wireType)
+			}
+			m.ReachNs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ReachNs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

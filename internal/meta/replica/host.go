@@ -74,7 +74,7 @@ func (h *Host) Register(mux *rpc.Mux) {
 		}
 		h.SetMap(batch.Map)
 		if r := h.run.Load(); r != nil {
-			r.act(func() { r.receive(conn, batch) })
+			r.act(func() { r.linkTo(conn.Peer().Name).receive(conn, batch) })
 		}
 	})
 	wire.OfferRaftSnapshot.Handle(mux, func(ctx context.Context, conn *rpc.Conn, header *wire.RaftSnapshotHeader) (*wire.Empty, error) {

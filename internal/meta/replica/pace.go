@@ -52,9 +52,9 @@ func (r *run) judgePace() {
 		signs.Leads = signs.Leads || g.replica.Leads()
 	}
 	for _, l := range r.links {
-		l.batch.Trails = nil
+		l.trails = nil
 		if judged, trails := l.pace.Verdict(); judged {
-			l.batch.Trails = &trails
+			l.trails = &trails
 		}
 		l.pace.Tick()
 		if l.verdict.ticks--; l.verdict.ticks >= 0 && l.verdict.trails != nil {

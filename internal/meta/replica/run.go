@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -32,6 +33,7 @@ const (
 // thread. One goroutine writes logs for all groups, and others apply.
 type run struct {
 	*Host
+	id      uint64
 	store   *store.Store
 	ctx     context.Context
 	stop    context.CancelCauseFunc
@@ -60,7 +62,6 @@ type run struct {
 	aside      bool
 	unready    int // Ticks in a row.
 	links      map[string]*link
-	inbound    map[string]*rpc.Conn
 }
 
 type groupWrite struct {
@@ -71,8 +72,8 @@ type groupWrite struct {
 
 func newRun(ctx context.Context, h *Host, st *store.Store) *run {
 	r := &run{
-		Host: h, store: st, batches: make(chan []groupWrite, 1),
-		sending: make(chan struct{}, 3), links: map[string]*link{}, inbound: map[string]*rpc.Conn{},
+		Host: h, id: rand.Uint64() | 1, store: st, batches: make(chan []groupWrite, 1),
+		sending: make(chan struct{}, 3), links: map[string]*link{},
 	}
 	r.ctx, r.stop = context.WithCancelCause(ctx)
 	r.stopped = r.ctx.Done()
@@ -223,25 +224,6 @@ func (r *run) noteReadiness() {
 	case r.unready > 0:
 		r.unready = 0
 		r.tasks.Go(r.dropReplaced)
-	}
-}
-
-func (r *run) receive(conn *rpc.Conn, batch *wire.RaftBatch) {
-	from := conn.Peer().Name
-	if current := r.inbound[from]; conn != current {
-		// The gate needs a peer's earlier run to fall silent once a later one speaks.
-		if conn.Context().Err() != nil {
-			return
-		} else if current != nil {
-			current.Close()
-		}
-		r.inbound[from] = conn
-	}
-	r.linkTo(from).verdict = verdict{batch.Trails, verdictTicks}
-	for _, m := range batch.Messages {
-		g := r.need(m.Group)
-		g.replica.Receive(from, m)
-		g.touch()
 	}
 }
 

@@ -7,6 +7,7 @@ import (
 
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
 
 	"vouch/internal/wire"
 )
@@ -92,13 +93,38 @@ func (r *Replica) send(m *pb.Message) {
 		// Announcing each commit would double the messages. The next entries
 		// announce it too, and usually come before the next tick.
 		r.deferred = slices.DeleteFunc(r.deferred, func(d addressed) bool { return d.to == to })
-		if len(m.Entries) == 0 {
+		if r.repeatsProbe(m) {
+			out.Entries = nil
+		}
+		if len(out.Entries) == 0 {
 			r.deferred = append(r.deferred, addressed{to, out})
 			return
 		}
 	default:
 	}
 	r.effects.Send(to, out)
+}
+
+// repeatsProbe reports entries that the library sends again only because a beat was answered. Beats
+// overtake entries, so on a thin link the copies would come faster than they leave. The position alone will do.
+func (r *Replica) repeatsProbe(m *pb.Message) (repeats bool) {
+	c := r.peers[m.GetTo()]
+	if c == nil || len(m.Entries) == 0 {
+		return false
+	}
+	if first := PositionOf(m.Entries[0]); first != c.lastSent {
+		c.lastSent = first
+		return false
+	}
+	r.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
+		repeats = repeats || id == m.GetTo() && progress.State == tracker.StateProbe
+	})
+	return repeats
+}
+
+// Urgent reports a small message that is not to wait behind entries.
+func Urgent(m *wire.RaftMessage) bool {
+	return m.Inquiry == 0 && m.Report == nil && pb.MessageType(m.Type) != pb.MsgApp
 }
 
 type addressed struct {

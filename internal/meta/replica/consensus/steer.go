@@ -123,8 +123,9 @@ type steering struct {
 }
 
 type contact struct {
-	heardAt uint64
-	fitFor  int // Heartbeat replies in a row.
+	heardAt  uint64
+	fitFor   int      // Heartbeat replies in a row.
+	lastSent Position // The first of the entries that it was last sent.
 }
 
 const (
