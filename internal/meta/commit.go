@@ -48,6 +48,7 @@ func (s *Server) commit(conn *rpc.Conn, batch *wire.CommitBatch, answer func(*wi
 		answer(nil, refusal)
 		return
 	}
+	s.host.Expect()
 	s.rounds.join(commitCall{batch, conn, conn.Left(time.Duration(batch.ConnectedNs)), time.Now(), answer}, batch.SizeVT())
 }
 

@@ -67,12 +67,6 @@ type request struct {
 
 func (q *request) finish(err error) { q.done(nil, err) }
 
-// barriers move from one list to the next, many sharing a round of messages.
-type barriers struct {
-	queued, asking, confirmed []*request
-	round, term               uint64
-}
-
 func (r *run) addGroup(id uint32, stored consensus.Stored) (g *group, err error) {
 	var seed [32]byte
 	crand.Read(seed[:])
@@ -118,6 +112,7 @@ func (g *group) tick(placement consensus.Placement, aside bool) {
 	g.excused = max(0, g.excused-1)
 	g.ticks++ // Groups take turns, or a burst of applying would hold up the commits that this server leads.
 	g.applyDue = g.applyDue || (g.ticks+g.id)%followerTicks == 0 || g.id == wire.ControlGroup || g.replica.Problem() != ""
+	g.barriers.dismount() // Their entry may be behind a slow disk or link.
 	g.replica.Tick(placement, aside)
 	g.replica.Flush()
 	if g.publish(); deposed {
@@ -134,20 +129,16 @@ func (g *group) flush() {
 		g.publish()
 	}
 	g.samplePace(status.Commit)
-	b := &g.barriers
-	if b.asking != nil && (b.term != status.Term || !g.replica.Leads()) {
-		b.queued, b.asking = append(b.queued, b.asking...), nil
-	}
+	g.barriers.keepTo(status.Term, g.replica.Leads())
 	if !g.replica.Leads() {
 		g.refuse(&g.queued)
-		g.refuse(&b.queued)
-	}
-	if b.queued != nil && b.asking == nil && g.replica.Leading() {
-		b.asking, b.queued, b.round, b.term = b.queued, nil, b.round+1, status.Term
-		g.replica.Confirm(b.round)
+		g.refuse(&g.barriers.queued)
 	}
 	if g.queued != nil && g.replica.Accepting() {
 		g.propose()
+	}
+	if g.replica.Leading() && (g.run.asking || !g.run.expecting.Load()) && g.barriers.ask() {
+		g.replica.Confirm(g.barriers.round)
 	}
 	g.replica.Flush()
 	g.startApplying(status.Applied)
@@ -186,7 +177,9 @@ func (g *group) propose() {
 		q.at = at
 		at.Index++
 	}
-	g.proposed = append(g.proposed, queued...)
+	if g.proposed = append(g.proposed, queued...); g.id != wire.ControlGroup { // Leases wait for no disk.
+		g.barriers.ride(queued[0].at.Index)
+	}
 }
 
 func (g *group) refuse(requests *[]*request) {
@@ -199,7 +192,7 @@ func (g *group) refuse(requests *[]*request) {
 // abandon fails every request, once the run is over.
 func (g *group) abandon() {
 	b := &g.barriers
-	for _, q := range slices.Concat(g.queued, g.proposed, b.queued, b.asking, b.confirmed) {
+	for _, q := range slices.Concat(g.queued, g.proposed, b.queued, b.riding, b.asking, b.confirmed) {
 		q.finish(g.run.unavailable(g.id, "", closing))
 	}
 }
@@ -263,14 +256,7 @@ func (g *group) Apply(a *consensus.Apply) {
 }
 
 // Confirmed implements consensus.Effects.
-func (g *group) Confirmed(round, index uint64) {
-	if b := &g.barriers; round == b.round {
-		for _, q := range b.asking {
-			q.at.Index = index
-		}
-		b.confirmed, b.asking = append(b.confirmed, b.asking...), nil
-	}
-}
+func (g *group) Confirmed(round, index uint64) { g.barriers.confirm(round, index) }
 
 // startApplying starts the group's next job, with the requests that it ends.
 func (g *group) startApplying(applied uint64) {
@@ -290,7 +276,7 @@ func (g *group) startApplying(applied uint64) {
 		}
 		g.held.entries, g.held.bytes = 0, 0
 	}
-	for _, q := range takeUpTo(&g.barriers.confirmed, applied) {
+	for _, q := range g.barriers.passed(applied) {
 		q.finish(nil)
 	}
 }

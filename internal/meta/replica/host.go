@@ -39,10 +39,11 @@ type Host struct {
 	formats sync.Map               // The formats that each peer last spoke with.
 	started bool                   // It has had a store.
 	// memories are those of the last run's replicas, by group. They change only between runs.
-	memories map[uint32]*wire.RaftReport
-	led      atomic.Bool // Every group here had a leader at the last tick, so peers have all that was set aside.
-	closes   atomic.Bool // As in the last override of the control group.
-	replaced sync.Mutex  // Guards the databases that were set aside.
+	memories  map[uint32]*wire.RaftReport
+	led       atomic.Bool // Every group here had a leader at the last tick, so peers have all that was set aside.
+	closes    atomic.Bool // As in the last override of the control group.
+	expecting atomic.Bool // A Submit is coming.
+	replaced  sync.Mutex  // Guards the databases that were set aside.
 }
 
 // Open takes the data directory, which Run releases. Nothing is served, and no

@@ -93,11 +93,21 @@ type Proposal struct {
 	Done func(result any, err error)
 }
 
+// Expect says that a Submit will follow shortly. Barriers wait for it, or for the next tick, so as to share its messages.
+func (h *Host) Expect() { h.expecting.Store(true) }
+
 // Submit proposes commands together, so that they share their messages and their fsync.
 func (h *Host) Submit(proposals []Proposal) {
 	taken := 0
+	h.expecting.Store(false)
 	if r := h.run.Load(); r != nil {
 		r.act(func() {
+			r.asking = true
+			for _, g := range *r.groups.Load() {
+				if g.barriers.queued != nil {
+					g.touch()
+				}
+			}
 			for _, p := range proposals {
 				if err := checkCommand(p.Command); err != nil {
 					p.Done(nil, err)

@@ -56,6 +56,7 @@ type run struct {
 	touched    []*group
 	writes     []groupWrite
 	due        []applyJob // Small ones that somebody waits for.
+	asking     bool       // Barriers wait no longer for a Submit, in this flush.
 	writing    bool
 	writeTicks int
 	standing   consensus.Standing
@@ -191,6 +192,7 @@ func (r *run) tick() {
 	if r.writing {
 		r.writeTicks++
 	}
+	r.asking = true
 	r.judgePace()
 	layout := r.layout.Load()
 	for id, placement := range layout.placements {
@@ -233,7 +235,7 @@ func (r *run) flush() {
 	for _, g := range r.touched {
 		g.flush()
 	}
-	r.touched = r.touched[:0]
+	r.touched, r.asking = r.touched[:0], false
 	if jobs := r.due; jobs != nil {
 		r.due = nil
 		r.tasks.Go(func() { r.applyInTurn(jobs) })
