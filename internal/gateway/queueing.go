@@ -5,13 +5,11 @@ import (
 	"time"
 
 	"vouch/internal/clock"
+	"vouch/internal/meta/metaclient"
 )
 
-const (
-	queueingCheck = 500 * time.Millisecond
-	// usualQueueing is not held against a gateway, or a burst would move its devices. With staleAfter it is well within the ten seconds.
-	usualQueueing = 2 * time.Second
-)
+// usualQueueing is not held against a gateway, or a burst would move its devices. With staleAfter it is well within the ten seconds.
+const usualQueueing = 2 * time.Second
 
 // queueing is how long a shard's events wait on their way here. A slow link never falls
 // silent, so it is timed with an empty question whose answer comes behind them.
@@ -22,8 +20,8 @@ type queueing struct {
 }
 
 func (sh *shard) timeQueue() {
-	for clock.Sleep(sh.server.life, queueingCheck) {
-		sh.queue.measure(func() { _ = sh.server.meta.Select(sh.id, nil, nil) }) // It fails only as the events end.
+	for clock.Sleep(sh.server.life, metaclient.EchoInterval) {
+		sh.queue.measure(func() { sh.server.meta.Echo(sh.id) })
 	}
 }
 

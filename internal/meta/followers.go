@@ -41,8 +41,8 @@ func (all selections) choose(f *follower, added, removed []uint64) {
 	}
 }
 
-// push gives each follower the commits that it wants. With none it is a heartbeat. A follower
-// that cannot take its event is dropped, since events are never skipped. The caller holds the lock, and owes a flush.
+// push gives each follower the commits that it wants. With none it is a heartbeat, for those that have had no event lately.
+// A follower that cannot take its event is dropped, since events are never skipped. The caller holds the lock, and owes a flush.
 func (m *shardMachine) push(commits []*wire.FolderCommit) {
 	now, event := time.Now(), &wire.ShardEvent{Shard: m.id, Epoch: m.epoch}
 	for _, commit := range commits {
@@ -55,7 +55,7 @@ func (m *shardMachine) push(commits []*wire.FolderCommit) {
 			event.Commits = commits
 		}
 		// Others' commits also prove a quorum, so a busy shard whose heartbeats are late is not taken for a dead one.
-		if len(event.Commits) == 0 && len(commits) > 0 && now.Sub(f.told) < 2*heartbeatInterval {
+		if since := now.Sub(f.told); len(event.Commits) == 0 && (since < heartbeatInterval/2 || len(commits) > 0 && since < 2*heartbeatInterval) {
 			continue
 		}
 		f.told = now

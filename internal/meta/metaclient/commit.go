@@ -56,7 +56,6 @@ func (c *Client) Commit(ctx context.Context, commit *wire.ShardCommit) (*wire.Sh
 		if err != nil {
 			return nil, err
 		}
-		g.see(reply.Mark)
 		return reply.Replies[0], reply.Replies[0].Deferral.Err()
 	}
 	b, position := c.join(g, commit)
@@ -86,6 +85,10 @@ func (c *Client) propose(ctx context.Context, g *group, offers []offer) (reply *
 		reply, err = wire.MetaCommit.Do(ctx, leader, request)
 		return err
 	})
+	if err == nil {
+		g.see(reply.Mark)
+		g.committed.note()
+	}
 	return reply, err
 }
 
@@ -142,6 +145,5 @@ func (c *Client) send(ctx context.Context, g *group, b *batch) {
 	}
 	g.batcher.mu.Unlock()
 	b.reply, b.err = c.propose(ctx, g, b.offers)
-	g.see(b.reply.GetMark())
 	close(b.done)
 }

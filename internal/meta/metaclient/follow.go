@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"vouch/internal/clock"
 	"vouch/internal/rpc"
 	"vouch/internal/wire"
 )
@@ -24,7 +25,7 @@ type follower struct {
 
 // Follow passes a shard's events to receive, one at a time, until ctx ends.
 // Each unbroken run begins with a Started event and finishes with an Ended one;
-// read what fell between runs with Log. Heartbeats come every 200 ms.
+// read what fell between runs with Log. Events or heartbeats come about every 200 ms.
 // receive runs on a connection's reader, so it must not block or make calls.
 // A client follows each shard at most once.
 //
@@ -52,18 +53,50 @@ func (c *Client) Follow(ctx context.Context, shard uint32, folders func() []uint
 // that holds for every later commit, or another run will start. Calls that change one
 // shard must not overlap. It waits for as long as the run lasts, so that none overtakes another.
 func (c *Client) Select(shard uint32, added, removed []uint64) error {
-	f := c.group(shard).follower.Load()
-	if f == nil {
-		return nil
-	}
-	f.mu.Lock()
-	run, conn, selection := f.run, f.conn, f.selection
-	f.mu.Unlock()
+	run, conn, selection := c.group(shard).follower.Load().current()
 	if selection == 0 {
 		return nil
 	}
 	_, err := wire.MetaSelect.Do(run, conn, &wire.SelectRequest{Shard: shard, Selection: selection, Added: added, Removed: removed})
 	return err
+}
+
+// EchoInterval is how often a connection is asked for an echo, however many shards it carries.
+const EchoInterval = 500 * time.Millisecond
+
+// Echo waits for an empty question whose answer comes behind a shard's events, or for their run to end.
+// The question may be as old as EchoInterval.
+func (c *Client) Echo(shard uint32) {
+	run, conn, selection := c.group(shard).follower.Load().current()
+	if selection == 0 {
+		return
+	}
+	answered := make(chan struct{})
+	if shared, out := c.echoes.LoadOrStore(conn, answered); out {
+		answered = shared.(chan struct{})
+	} else {
+		go func() {
+			asked := time.Now()
+			_, _ = wire.MetaSelect.Do(c.life, conn, &wire.SelectRequest{Shard: shard, Selection: selection}) // It fails only as the events end.
+			close(answered)
+			clock.Sleep(c.life, EchoInterval*9/10-time.Since(asked))
+			c.echoes.Delete(conn)
+		}()
+	}
+	select {
+	case <-answered:
+	case <-run.Done():
+	}
+}
+
+// current has no selection unless a run has started with one.
+func (f *follower) current() (run context.Context, conn *rpc.Conn, selection uint64) {
+	if f == nil {
+		return nil, nil, 0
+	}
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.run, f.conn, f.selection
 }
 
 func (f *follower) listen(run context.Context, conn *rpc.Conn, slow *time.Timer) {

@@ -48,12 +48,13 @@ func (m *moment) within(span time.Duration) bool {
 
 // group is the client's knowledge of one Raft group.
 type group struct {
-	id       uint32
-	batcher  batcher
-	heads    *gather.Line[[]uint64, heads]
-	follower atomic.Pointer[follower]
-	seen     atomic.Pointer[wire.HistoryMark]
-	asking   sync.Map // The addresses that have yet to say who leads.
+	id        uint32
+	batcher   batcher
+	heads     *gather.Line[[]uint64, heads]
+	follower  atomic.Pointer[follower]
+	seen      atomic.Pointer[wire.HistoryMark]
+	committed moment
+	asking    sync.Map // The addresses that have yet to say who leads.
 
 	mu      sync.Mutex
 	route   *route

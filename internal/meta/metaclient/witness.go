@@ -134,7 +134,9 @@ func (c *Client) Witness(ctx context.Context) {
 	for _, group := range groups {
 		asking.Go(func() {
 			for ok := true; ok; ok = clock.Sleep(ctx, max(witnessInterval, time.Duration(len(groups))*witnessPerGroup)) {
-				_, _ = c.Mark(ctx, group.Id) // A group that stops says why itself.
+				if !c.group(group.Id).committed.within(witnessInterval / 4) { // A commit's reply has a mark too.
+					_, _ = c.Mark(ctx, group.Id) // A group that stops says why itself.
+				}
 			}
 		})
 	}
