@@ -54,6 +54,7 @@ func (m *shardMachine) count(tally *activity.Tally, commits ...*wire.FolderCommi
 		return
 	}
 	_, _ = view(m.server, m.id, func(r kv.Reader) (none struct{}, _ error) {
+		r = m.runner.Recent(r)
 		for i, commit := range commits {
 			if rest, err := folder.WithoutFinishing(r, commit); err == nil {
 				commits[i] = rest
@@ -73,6 +74,7 @@ func (m *shardMachine) count(tally *activity.Tally, commits ...*wire.FolderCommi
 func (m *shardMachine) busiest(tally *activity.Tally, device string, limit int) []*wire.Activity {
 	found := tally.Busiest(m.server.now(), device, limit)
 	forgot, _ := view(m.server, m.id, func(r kv.Reader) (forgot bool, _ error) {
+		r = m.runner.Recent(r)
 		for _, a := range found {
 			if until, _ := folder.ApprovedUntil(r, a.Folder, a.Device); until >= a.FirstTimeNs { // If that is unknown, they count.
 				tally.ForgetIn(a.Folder, a.Device, until)

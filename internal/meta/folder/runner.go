@@ -28,3 +28,6 @@ func (r *Runner) Apply(tx kv.Tx, index uint64, command *wire.ShardCommand) (*Res
 	}
 	return result, err
 }
+
+// Recent reads state, or what has been applied since. That spares the store most reads of new revisions, and of busy devices' brakes.
+func (r *Runner) Recent(state kv.Reader) kv.Reader { return r.cache.Over(state) }

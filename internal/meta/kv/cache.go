@@ -18,7 +18,7 @@ type Finding struct {
 // Cache answers Gets from memory when it can. It remembers the recent small values
 // of some tables, and can be told what others have looked up.
 // It is right only while every write goes through it, and every Tx that it
-// wraps is committed. Only Peek may be called concurrently with the rest.
+// wraps is committed. Only Peek and Over may be called concurrently with the rest.
 type Cache struct {
 	Tx
 	tables string
@@ -79,6 +79,21 @@ func (c *Cache) remembers(key []byte) bool { return strings.IndexByte(c.tables, 
 
 // Peek returns a copy of what is remembered of a key, which may not be committed yet.
 func (c *Cache) Peek(key []byte) (value []byte, known bool) { return c.recall(c.slot(key), key) }
+
+// Over returns a Reader that gets from the cache what it can, and so may be ahead of r. It may be used beside Apply.
+func (c *Cache) Over(r Reader) Reader { return peeking{r, c} }
+
+type peeking struct {
+	Reader
+	cache *Cache
+}
+
+func (p peeking) Get(key []byte) ([]byte, error) {
+	if value, known := p.cache.Peek(key); known {
+		return value, nil
+	}
+	return p.Reader.Get(key)
+}
 
 func (c *Cache) recall(s *slot, key []byte) (value []byte, known bool) {
 	if !c.remembers(key) {
