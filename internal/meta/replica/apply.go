@@ -18,6 +18,8 @@ import (
 const (
 	smallJobBytes = 64 << 10
 	longestTurn   = 2 * time.Millisecond
+	// A follower's jobs take turns so as to leave processors free: Go looks at the network only when one is.
+	longestFollowerTurn = consensus.TickInterval
 )
 
 // txBytes of changes end a transaction. Tiny entries can write a lot, and their results are held as long.
@@ -42,14 +44,20 @@ func (job *applyJob) fail(err error) {
 	}
 }
 
-// applyInTurn runs different groups' jobs.
-func (r *run) applyInTurn(jobs []applyJob) {
+// startInTurn runs different groups' jobs one after another, and those that are left after a turn side by side.
+func (r *run) startInTurn(turn time.Duration, jobs ...applyJob) {
+	if len(jobs) > 0 {
+		r.tasks.Go(func() { r.applyInTurn(turn, jobs) })
+	}
+}
+
+func (r *run) applyInTurn(turn time.Duration, jobs []applyJob) {
 	stack.Reserve()
 	began := time.Now()
 	for i := range jobs {
-		if i > 0 && time.Since(began) > longestTurn {
+		if i > 0 && time.Since(began) > turn {
 			for _, job := range jobs[i:] {
-				r.tasks.Go(func() { r.applyInTurn([]applyJob{job}) })
+				r.startInTurn(0, job)
 			}
 			jobs = jobs[:i]
 			break

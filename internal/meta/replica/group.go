@@ -48,6 +48,7 @@ type group struct {
 	heldAt   time.Time          // When the first of those came.
 	applying bool
 	applyDue bool                         // Without waiting for more.
+	hasTurn  bool                         // As a follower.
 	held     struct{ entries, bytes int } // What applies comes to.
 	mark     mark
 	offered  *store.Import
@@ -111,7 +112,8 @@ func (g *group) tick(placement consensus.Placement, aside bool) {
 	deposed := !g.replica.Leads() && g.status.Load().Leader != g.run.cfg.Name
 	g.excused = max(0, g.excused-1)
 	g.ticks++ // Groups take turns, or a burst of applying would hold up the commits that this server leads.
-	g.applyDue = g.applyDue || (g.ticks+g.id)%followerTicks == 0 || g.id == wire.ControlGroup || g.replica.Problem() != ""
+	g.hasTurn = g.hasTurn && g.applies != nil || (g.ticks+g.id)%followerTicks == 0
+	g.applyDue = g.applyDue || g.id == wire.ControlGroup || g.replica.Problem() != ""
 	g.barriers.dismount() // Their entry may be behind a slow disk or link.
 	g.replica.Tick(placement, aside)
 	g.replica.Flush()
@@ -260,19 +262,23 @@ func (g *group) Confirmed(round, index uint64) { g.barriers.confirm(round, index
 
 // startApplying starts the group's next job, with the requests that it ends.
 func (g *group) startApplying(applied uint64) {
-	if !g.applying && g.applies != nil && (g.applyDue || g.replica.Leads() || len(g.proposed) > 0) {
+	hurried := g.applyDue || g.replica.Leads() || len(g.proposed) > 0
+	if !g.applying && g.applies != nil && (hurried || g.hasTurn) {
 		job := applyJob{group: g, applies: g.applies}
 		for _, a := range job.applies {
 			if len(a.Entries) > 0 {
 				job.requests = append(job.requests, takeUpTo(&g.proposed, a.Entries[len(a.Entries)-1].GetIndex())...)
 			}
 		}
-		g.applies, g.applying, g.applyDue = nil, true, false
+		g.applies, g.applying, g.applyDue, g.hasTurn = nil, true, false, false
 		g.committed.Store(new(g.heldAt))
-		if job.requests != nil && g.held.bytes < smallJobBytes {
+		switch {
+		case job.requests != nil && g.held.bytes < smallJobBytes:
 			g.run.due = append(g.run.due, job)
-		} else {
-			g.run.tasks.Go(func() { g.run.applyInTurn([]applyJob{job}) })
+		case !hurried:
+			g.run.unhurried = append(g.run.unhurried, job)
+		default:
+			g.run.startInTurn(0, job)
 		}
 		g.held.entries, g.held.bytes = 0, 0
 	}

@@ -56,6 +56,7 @@ type run struct {
 	touched    []*group
 	writes     []groupWrite
 	due        []applyJob // Small ones that somebody waits for.
+	unhurried  []applyJob // Those of followers that are keeping up.
 	asking     bool       // Barriers wait no longer for a Submit, in this flush.
 	writing    bool
 	writeTicks int
@@ -236,10 +237,9 @@ func (r *run) flush() {
 		g.flush()
 	}
 	r.touched, r.asking = r.touched[:0], false
-	if jobs := r.due; jobs != nil {
-		r.due = nil
-		r.tasks.Go(func() { r.applyInTurn(jobs) })
-	}
+	r.startInTurn(longestTurn, r.due...)
+	r.startInTurn(longestFollowerTurn, r.unhurried...)
+	r.due, r.unhurried = nil, nil
 	for _, link := range r.links {
 		link.flush()
 	}

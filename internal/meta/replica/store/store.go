@@ -13,6 +13,7 @@ import (
 	"fmt"
 	"io/fs"
 	"log/slog"
+	"runtime"
 	"sync/atomic"
 	"syscall"
 
@@ -91,7 +92,7 @@ func (s *Store) configure(logger *slog.Logger) {
 		L0CompactionThreshold:       8,
 		L0StopWritesThreshold:       100,
 		LBaseMaxBytes:               128 << 20,
-		CompactionConcurrencyRange:  func() (int, int) { return 1, 6 },
+		CompactionConcurrencyRange:  func() (int, int) { return 1, max(1, min(runtime.GOMAXPROCS(0)/2, 6)) },
 		EventListener: &pebble.EventListener{
 			DataCorruption: func(info pebble.DataCorruptionInfo) { s.fail(fmt.Errorf("%w: %w", ErrDamaged, info.Details)) },
 			BackgroundError: func(err error) {
