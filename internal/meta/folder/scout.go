@@ -13,6 +13,8 @@ import (
 const (
 	// An edit to a larger file asks about only the few blocks that it changes.
 	scoutedBlocks = 4
+	// The names that a larger commit's deletions ask about would crowd out its nodes.
+	scoutedDeletions = 16
 	// A value past the first limit, or a command's past the second, costs more to send than to look up.
 	foundValueBytes, foundBytes = 1 << 10, 64 << 10
 )
@@ -99,6 +101,11 @@ func (s *scout) commit(commit *wire.ShardCommit) {
 		}
 		noise := lookOf(commit, i).Kind() == brake.Noise
 		harmful = harmful || noise || op.Verb == wire.Op_DELETE
+		if op.Place != nil && op.Verb == wire.Op_DELETE && op.Kind != wire.Kind_DIRECTORY && len(commit.Ops) <= scoutedDeletions {
+			for _, suffix := range brake.CompressedSuffixes {
+				s.unlikely = append(s.unlikely, v.nameKey(op.Place).Raw([]byte(suffix)))
+			}
+		}
 		if op.Place == nil || op.Verb != wire.Op_CREATE && op.Verb != wire.Op_MOVE {
 			continue
 		}
