@@ -21,19 +21,19 @@ type queueing struct {
 
 func (sh *shard) timeQueue() {
 	for clock.Sleep(sh.server.life, metaclient.EchoInterval) {
-		sh.queue.measure(func() { sh.server.meta.Echo(sh.id) })
+		sh.queue.measure(func() time.Duration { return sh.server.meta.Echo(sh.id) })
 	}
 }
 
-func (q *queueing) measure(ask func()) {
+func (q *queueing) measure(ask func() time.Duration) {
 	q.mu.Lock()
 	q.asked = time.Now()
 	q.mu.Unlock()
-	ask()
+	took := ask()
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	if !q.asked.IsZero() {
-		q.asked, q.took = time.Time{}, time.Since(q.asked)
+		q.asked, q.took = time.Time{}, took
 	}
 }
 

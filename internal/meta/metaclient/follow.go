@@ -64,28 +64,35 @@ func (c *Client) Select(shard uint32, added, removed []uint64) error {
 // EchoInterval is how often a connection is asked for an echo, however many shards it carries.
 const EchoInterval = 500 * time.Millisecond
 
-// Echo waits for an empty question whose answer comes behind a shard's events, or for their run to end.
-// The question may be as old as EchoInterval.
-func (c *Client) Echo(shard uint32) {
+type echo struct {
+	answered chan struct{}
+	took     time.Duration
+}
+
+// Echo times an empty question whose answer comes behind a shard's events. The question may be
+// as old as EchoInterval. It returns zero if there is no run of events, or that ends first.
+func (c *Client) Echo(shard uint32) time.Duration {
 	run, conn, selection := c.group(shard).follower.Load().current()
 	if selection == 0 {
-		return
+		return 0
 	}
-	answered := make(chan struct{})
-	if shared, out := c.echoes.LoadOrStore(conn, answered); out {
-		answered = shared.(chan struct{})
-	} else {
+	found, shared := c.echoes.LoadOrStore(conn, &echo{answered: make(chan struct{})})
+	e := found.(*echo)
+	if !shared {
 		go func() {
 			asked := time.Now()
 			_, _ = wire.MetaSelect.Do(c.life, conn, &wire.SelectRequest{Shard: shard, Selection: selection}) // It fails only as the events end.
-			close(answered)
-			clock.Sleep(c.life, EchoInterval*9/10-time.Since(asked))
+			e.took = time.Since(asked)
+			close(e.answered)
+			clock.Sleep(c.life, EchoInterval*9/10-e.took)
 			c.echoes.Delete(conn)
 		}()
 	}
 	select {
-	case <-answered:
+	case <-e.answered:
+		return e.took
 	case <-run.Done():
+		return 0
 	}
 }
 

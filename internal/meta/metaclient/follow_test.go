@@ -50,11 +50,7 @@ func TestShardsOnOneConnectionShareAnEcho(t *testing.T) {
 			time.Sleep(EchoInterval)
 			var asking sync.WaitGroup
 			for shard := range uint32(shards) {
-				asking.Go(func() {
-					began := time.Now()
-					client.Echo(shard)
-					assert.GreaterOrEqual(t, time.Since(began), slow)
-				})
+				asking.Go(func() { assert.GreaterOrEqual(t, client.Echo(shard), slow) })
 			}
 			asking.Wait()
 			require.Equal(t, round+1, echoes.Load())
