@@ -5,11 +5,13 @@ import (
 	"time"
 
 	"vouch/internal/clock"
-	"vouch/internal/meta/metaclient"
 )
 
-// usualQueueing is not held against a gateway, or a burst would move its devices. With staleAfter it is well within the ten seconds.
-const usualQueueing = 2 * time.Second
+const (
+	queueingCheck = 500 * time.Millisecond
+	// usualQueueing is not held against a gateway, or a burst would move its devices. With staleAfter it is well within the ten seconds.
+	usualQueueing = 2 * time.Second
+)
 
 // queueing is how long a shard's events wait on their way here. A slow link never falls
 // silent, so it is timed with an empty question whose answer comes behind them.
@@ -20,20 +22,20 @@ type queueing struct {
 }
 
 func (sh *shard) timeQueue() {
-	for clock.Sleep(sh.server.life, metaclient.EchoInterval) {
-		sh.queue.measure(func() time.Duration { return sh.server.meta.Echo(sh.id) })
+	for clock.Sleep(sh.server.life, queueingCheck) {
+		sh.queue.measure(func() { _ = sh.server.meta.Select(sh.id, nil, nil) }) // It fails only as the events end.
 	}
 }
 
-func (q *queueing) measure(ask func() time.Duration) {
+func (q *queueing) measure(ask func()) {
 	q.mu.Lock()
 	q.asked = time.Now()
 	q.mu.Unlock()
-	took := ask()
+	ask()
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	if !q.asked.IsZero() {
-		q.asked, q.took = time.Time{}, took
+		q.asked, q.took = time.Time{}, time.Since(q.asked)
 	}
 }
 

@@ -17,20 +17,18 @@ func TestEventsThatHaveQueuedLongLeaveAGatewayStale(t *testing.T) {
 			sh.receive(event)
 			return sh.heard.age() > staleAfter
 		}
-		sh.queue.measure(func() time.Duration {
+		sh.queue.measure(func() {
 			time.Sleep(usualQueueing)
 			require.False(t, stale(&wire.ShardEvent{}), "a burst")
 			time.Sleep(2 * time.Second)
 			require.True(t, stale(&wire.ShardEvent{}))
-			return usualQueueing + 2*time.Second
 		})
 		require.True(t, stale(&wire.ShardEvent{}), "until a question is answered sooner")
-		sh.queue.measure(func() time.Duration { return 0 })
+		sh.queue.measure(func() {})
 		require.False(t, stale(&wire.ShardEvent{}))
-		sh.queue.measure(func() time.Duration {
+		sh.queue.measure(func() {
 			time.Sleep(time.Minute)
 			require.False(t, stale(&wire.ShardEvent{Started: true}), "a new leader")
-			return time.Minute
 		})
 		require.False(t, stale(&wire.ShardEvent{}))
 	})

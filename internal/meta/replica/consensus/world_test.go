@@ -26,6 +26,7 @@ type world struct {
 	calm      bool
 	cut       map[[2]*node]bool
 	forge     func(*wire.RaftReport) // Weakens the gate, to show that the checks notice.
+	holdsUp   func(to string, m *wire.RaftMessage) bool
 	trace     func(string, ...any)
 
 	misremember func(*wire.RaftReport) // Likewise weakens a Memory.
@@ -244,6 +245,9 @@ func (n *node) deliver(to *node, do func()) {
 }
 
 func (n *node) Send(to string, m *wire.RaftMessage) {
+	if n.holdsUp != nil && n.holdsUp(to, m) {
+		return
+	}
 	peer := n.named(to)
 	for range 1 + n.rand.IntN(40)/39 {
 		m := m.CloneVT()
