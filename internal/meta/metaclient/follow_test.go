@@ -44,7 +44,9 @@ func TestShardsOnOneConnectionShareAnEcho(t *testing.T) {
 		}
 		client.Learn(cluster)
 		for shard := range uint32(shards) {
-			go client.Follow(t.Context(), shard, func() []uint64 { return nil }, func(*wire.ShardEvent) {})
+			go func() {
+				_ = client.Follow(t.Context(), shard, func() []uint64 { return nil }, func(*wire.ShardEvent) {})
+			}()
 		}
 		for round := range int64(2) {
 			time.Sleep(EchoInterval)
