@@ -59,11 +59,13 @@ func OnBed(w workload.Workload, metas, blocks, gateways int) (Layout, error) {
 	for _, host := range l.Machines() {
 		names = append(names, l.nameOf(host))
 	}
+	limited := slices.Clone(w.Bed.Distant)
 	for _, limits := range []map[string]float64{w.Bed.MbitIn, w.Bed.MbitOut, w.Bed.Cores} {
-		for _, name := range slices.Sorted(maps.Keys(limits)) {
-			if !slices.Contains(names, name) {
-				return Layout{}, fmt.Errorf("the bed has no host %q to limit: its hosts are %s", name, strings.Join(names, ", "))
-			}
+		limited = append(limited, slices.Sorted(maps.Keys(limits))...)
+	}
+	for _, name := range limited {
+		if !slices.Contains(names, name) {
+			return Layout{}, fmt.Errorf("the bed has no host %q to limit: its hosts are %s", name, strings.Join(names, ", "))
 		}
 	}
 	return l, nil
@@ -86,7 +88,7 @@ func (l Layout) bedMachines(sites []*bed.Site) (machines []bed.Machine) {
 	for _, host := range l.Machines() {
 		name, limits := l.nameOf(host), l.Workload.Bed
 		machines = append(machines, bed.Machine{
-			Name: name, Address: netip.MustParseAddr(host), Far: slices.Contains(l.Loads, host), Zone: zones[host],
+			Name: name, Address: netip.MustParseAddr(host), Far: slices.Contains(l.Loads, host), Zone: zones[host], Distant: slices.Contains(limits.Distant, name),
 			MbitIn: limits.MbitIn[name], MbitOut: limits.MbitOut[name], Cores: limits.Cores[name],
 		})
 	}
@@ -104,7 +106,8 @@ func RunBed(ctx context.Context, kit *Kit, dir string, progress io.Writer) (err 
 	sites, devices := kit.bedSites()
 	plan := kit.Workload.Bed
 	b, err := bed.New(append(kit.bedMachines(sites), devices...), bed.Network{
-		RoundTrip: plan.RoundTrip.Duration, ZoneRoundTrip: plan.ZoneRoundTrip.Duration, PacketBytes: cmp.Or(plan.PacketBytes, bedPacketBytes), Sites: sites,
+		RoundTrip: plan.RoundTrip.Duration, ZoneRoundTrip: plan.ZoneRoundTrip.Duration, DistantRoundTrip: plan.DistantRoundTrip.Duration,
+		PacketBytes: cmp.Or(plan.PacketBytes, bedPacketBytes), Sites: sites,
 	})
 	if err != nil {
 		return err

@@ -17,7 +17,10 @@ type Bed struct {
 	RoundTrip config.Duration `toml:"round_trip"`
 	// ZoneRoundTrip is between servers in different zones.
 	ZoneRoundTrip config.Duration `toml:"zone_round_trip"`
-	PacketBytes   int             `toml:"packet_bytes"`
+	// DistantRoundTrip is added between the Distant hosts and all others.
+	Distant          []string        `toml:"distant"`
+	DistantRoundTrip config.Duration `toml:"distant_round_trip"`
+	PacketBytes      int             `toml:"packet_bytes"`
 	// These are by host: a server's name, or light1, full1 and so on for the machines of devices.
 	MbitIn  map[string]float64 `toml:"mbit_in"`
 	MbitOut map[string]float64 `toml:"mbit_out"`
@@ -27,14 +30,14 @@ type Bed struct {
 // NeedsHosts reports whether each part of the run must have a machine of its own.
 func (w Workload) NeedsHosts() bool {
 	b := w.Bed
-	return w.Sites.Count > 0 || b.ZoneRoundTrip.Duration != 0 || b.RoundTrip.Duration != 0 || b.PacketBytes != 0 || len(b.MbitIn)+len(b.MbitOut)+len(b.Cores) > 0
+	return w.Sites.Count > 0 || b.ZoneRoundTrip.Duration != 0 || b.RoundTrip.Duration != 0 || b.PacketBytes != 0 || len(b.Distant)+len(b.MbitIn)+len(b.MbitOut)+len(b.Cores) > 0
 }
 
 func (b Bed) check() (p problems) {
 	for key, count := range map[string]int{"meta": b.Meta, "block": b.Block, "gateway": b.Gateway} {
 		p.unless(count >= 0, "bed.%s is %d, but cannot be negative", key, count)
 	}
-	for key, trip := range map[string]config.Duration{"round_trip": b.RoundTrip, "zone_round_trip": b.ZoneRoundTrip} {
+	for key, trip := range map[string]config.Duration{"round_trip": b.RoundTrip, "zone_round_trip": b.ZoneRoundTrip, "distant_round_trip": b.DistantRoundTrip} {
 		p.unless(trip.Duration >= 0 && trip.Duration <= time.Second, "bed.%s is %s, but must be from 0 to 1s", key, trip)
 	}
 	if b.PacketBytes != 0 {

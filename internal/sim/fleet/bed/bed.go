@@ -25,8 +25,10 @@ type Network struct {
 	RoundTrip time.Duration
 	// ZoneRoundTrip is between the other machines, if their zones differ.
 	ZoneRoundTrip time.Duration
-	PacketBytes   int
-	Sites         []*Site
+	// DistantRoundTrip is added between a distant machine and one that is not.
+	DistantRoundTrip time.Duration
+	PacketBytes      int
+	Sites            []*Site
 }
 
 // Site is an office. Its machines share one link to all others.
@@ -47,6 +49,7 @@ type Machine struct {
 	Name            string // Those that share one are reported together.
 	Address         netip.Addr
 	Far             bool
+	Distant         bool  // In another region than the rest.
 	Site            *Site // Nil, or one of the network's.
 	Zone            string
 	MbitIn, MbitOut float64

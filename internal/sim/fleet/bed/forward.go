@@ -45,6 +45,9 @@ func (b *Bed) route(from, to *Host) *path {
 	case from.Zone != to.Zone:
 		p.delay = b.ZoneRoundTrip / 2
 	}
+	if from.Distant != to.Distant {
+		p.delay += b.DistantRoundTrip / 2
+	}
 	return p
 }
 
