@@ -141,16 +141,19 @@ func race(slow, next *peer) (end func()) {
 	return nil
 }
 
-// sources lists the servers to read from: first the homes, by how far behind they are.
+// sources lists the servers to read from: first the homes, by how far behind or away they are.
 func (c *Client) sources(hash wire.Hash) []*peer {
 	order := c.Layout().Order(placement.PartitionOf(hash))
 	peers, behind := c.rank(order), map[*peer]time.Duration{}
-	homes := 0
+	homes, far := 0, farAmong(peers)
 	for ; homes < min(placement.Copies, len(peers)) && slices.ContainsFunc(order[:min(placement.Copies, len(order))], peers[homes].is); homes++ {
 		p := peers[homes]
 		behind[p] = max(p.stragglers.age(), p.reads.age()).Truncate(firstSilence)
 		if p.slow() {
 			behind[p] += longRead
+		}
+		if far(p) {
+			behind[p] += p.roundTrip()
 		}
 	}
 	slices.SortStableFunc(peers[:homes], func(a, b *peer) int { return cmp.Compare(behind[a], behind[b]) })

@@ -8,6 +8,7 @@ import (
 	"vouch/internal/blocks/placement"
 	"vouch/internal/identity"
 	"vouch/internal/rpc"
+	"vouch/internal/rpc/distance"
 	"vouch/internal/wire"
 )
 
@@ -45,6 +46,8 @@ type peer struct {
 	slowAt     atomic.Pointer[time.Time] // When another last overtook one of its reads.
 	racing     atomic.Bool
 	reach      reach
+	distance   distance.Gauge
+	measuring  atomic.Bool
 }
 
 // link is a connection that is made when first used.

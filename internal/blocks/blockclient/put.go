@@ -28,7 +28,8 @@ func (c *Client) Put(ctx context.Context, folder, epoch uint64, blocks ...Block)
 		key := wire.BlockKey{Folder: folder, Hash: block.Hash}
 		partition := placement.PartitionOf(block.Hash)
 		servers := layout.WritableWhile(partition, func(server *wire.Server) bool { return !c.peer(server).down() })
-		p.ballots[i] = ballot{unasked: c.rank(servers), lastResorts: c.rank(layout.LastResorts(partition)), weight: weight(block.Data)}
+		ranked := c.rank(servers)
+		p.ballots[i] = ballot{unasked: nearQuorum(ranked, p.zoned, farAmong(ranked)), lastResorts: c.rank(layout.LastResorts(partition)), weight: weight(block.Data)}
 		if isLarge(block.Data) {
 			// Weighing a whole batch, it is given a question of its own.
 			p.ballots[i].weight = max(p.ballots[i].weight, smallBatchBytes)

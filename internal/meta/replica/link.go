@@ -9,6 +9,7 @@ import (
 	"vouch/internal/identity"
 	"vouch/internal/meta/replica/consensus"
 	"vouch/internal/rpc"
+	"vouch/internal/rpc/distance"
 	"vouch/internal/wire"
 )
 
@@ -23,10 +24,11 @@ const (
 // Each of two servers dials the other. Entries go out along the sender's connection, and beats, votes and
 // replies go back along the receiver's. So those never wait behind entries, and TCP's acknowledgments ride on them.
 type link struct {
-	run     *run
-	name    string
-	conn    atomic.Pointer[rpc.Conn]
-	dialing atomic.Bool
+	run      *run
+	name     string
+	conn     atomic.Pointer[rpc.Conn]
+	dialing  atomic.Bool
+	distance distance.Gauge
 
 	// Under the run's lock.
 	inbound   *rpc.Conn // The peer's, on which its present run has spoken.
@@ -100,7 +102,7 @@ func (l *link) send(conn *rpc.Conn, messages []*wire.RaftMessage, m *wire.Cluste
 	r := l.run
 	r.outgoing.Hold(conn) // Until the lock is released.
 	return wire.RaftMessages.Send(conn, &wire.RaftBatch{
-		Messages: messages, Map: m, Format: r.cfg.Format, ControlFormat: r.cfg.ControlFormat, Trails: l.trails, Run: r.id,
+		Messages: messages, Map: m, Format: r.cfg.Format, ControlFormat: r.cfg.ControlFormat, Trails: l.trails, Run: r.id, ReachNs: int64(r.reach[r.cfg.Name]),
 	}) == nil
 }
 
@@ -128,6 +130,9 @@ func (l *link) receiveBack(_ *rpc.Conn, batch *wire.RaftBatch) {
 
 func (l *link) deliver(batch *wire.RaftBatch) {
 	l.verdict = verdict{batch.Trails, verdictTicks}
+	if batch.ReachNs > 0 || batch.Run == 0 { // One that has restarted is where it was, until it knows better.
+		l.run.reach[l.name] = time.Duration(batch.ReachNs)
+	}
 	for _, m := range batch.Messages {
 		g := l.run.need(m.Group)
 		g.replica.Receive(l.name, m)
@@ -150,6 +155,7 @@ func (l *link) connect() {
 	defer conn.Close()
 	l.conn.Store(conn)
 	defer l.conn.Store(nil)
+	go l.distance.Measure(conn.Context(), func() { _, _ = wire.MetaClock.Do(conn.Context(), conn, &wire.Empty{}) })
 	select {
 	case <-conn.Context().Done():
 		r.act(func() {

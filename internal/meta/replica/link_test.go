@@ -2,7 +2,9 @@ package replica_test
 
 import (
 	"context"
+	"errors"
 	"net"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -71,4 +73,39 @@ func TestReadsAreConfirmedWhileEntriesFillTheLinks(t *testing.T) {
 	require.Empty(t, committed)
 	thin.Store(false)
 	require.NoError(t, <-committed)
+}
+
+// farConn holds back all that it sends.
+type farConn struct{ net.Conn }
+
+func (c farConn) Write(b []byte) (int, error) {
+	time.Sleep(30 * time.Millisecond)
+	return c.Conn.Write(b)
+}
+
+func TestADistantServerLeadsNothingAndCanStillBeReplaced(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 4, 6)
+	for i := range c.servers {
+		c.wrapDials(i, func(to string, conn net.Conn) net.Conn {
+			if i == 2 || to == "m2" {
+				return farConn{conn}
+			}
+			return conn
+		})
+	}
+	c.start(0, 1, 2, 3)
+	c.awaitReady(0, 1, 2)
+	steady := 0
+	c.eventually(func() error {
+		if steady++; slices.ContainsFunc(c.host(0).Status(), func(s replica.GroupStatus) bool { return s.Leader == "m2" || s.Leader == "" }) {
+			steady = 0
+		}
+		if steady < 200 { // For longer than a hand-over takes.
+			return errors.New("m2 leads")
+		}
+		return nil
+	})
+	c.move(0, "m0", "m2", "m3")
+	c.awaitVoters(0, "m0", "m2", "m3")
 }

@@ -71,3 +71,13 @@ func (r *run) judgePace() {
 	}
 	r.aside = aside
 }
+
+func (r *run) measureReach(listed *layout) {
+	var trips []time.Duration
+	for name, l := range r.links {
+		if listed.Server(name) != nil {
+			trips = append(trips, l.distance.RoundTrip())
+		}
+	}
+	r.reach[r.cfg.Name] = consensus.Reach(trips)
+}

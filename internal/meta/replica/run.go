@@ -62,7 +62,8 @@ type run struct {
 	writeTicks int
 	standing   consensus.Standing
 	aside      bool
-	unready    int // Ticks in a row.
+	unready    int                      // Ticks in a row.
+	reach      map[string]time.Duration // Each server's, this one included.
 	links      map[string]*link
 }
 
@@ -75,7 +76,7 @@ type groupWrite struct {
 func newRun(ctx context.Context, h *Host, st *store.Store) *run {
 	r := &run{
 		Host: h, id: rand.Uint64() | 1, store: st, batches: make(chan []groupWrite, 1),
-		sending: make(chan struct{}, 3), links: map[string]*link{},
+		sending: make(chan struct{}, 3), links: map[string]*link{}, reach: map[string]time.Duration{},
 	}
 	r.ctx, r.stop = context.WithCancelCause(ctx)
 	r.stopped = r.ctx.Done()
@@ -196,6 +197,7 @@ func (r *run) tick() {
 	r.asking = true
 	r.judgePace()
 	layout := r.layout.Load()
+	r.measureReach(layout)
 	for id, placement := range layout.placements {
 		if slices.Contains(placement.Servers, r.cfg.Name) {
 			r.need(id)
@@ -203,7 +205,7 @@ func (r *run) tick() {
 	}
 	leading, led := 0, true
 	for _, g := range *r.groups.Load() {
-		placement := layout.placements[g.id]
+		placement := layout.placements[g.id].Near(r.reach)
 		placement.Unproven = r.unproven(g.id, placement.Servers)
 		g.tick(placement, r.aside)
 		status := g.replica.Status()
