@@ -35,7 +35,6 @@ type Client struct {
 	mux        rpc.Mux
 	clusterMap atomic.Pointer[wire.ClusterMap]
 	learning   sync.Mutex    // Keeps the credentials' list of servers in step with the map.
-	echoes     sync.Map      // The latest on each connection.
 	selections atomic.Uint64 // Numbers the follows.
 	confirmed  moment        // The map, by a quorum.
 	maxOutage  atomic.Int64  // A duration, or zero for no limit.

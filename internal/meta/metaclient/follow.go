@@ -6,7 +6,6 @@ import (
 	"sync"
 	"time"
 
-	"vouch/internal/clock"
 	"vouch/internal/rpc"
 	"vouch/internal/wire"
 )
@@ -53,57 +52,18 @@ func (c *Client) Follow(ctx context.Context, shard uint32, folders func() []uint
 // that holds for every later commit, or another run will start. Calls that change one
 // shard must not overlap. It waits for as long as the run lasts, so that none overtakes another.
 func (c *Client) Select(shard uint32, added, removed []uint64) error {
-	run, conn, selection := c.group(shard).follower.Load().current()
+	f := c.group(shard).follower.Load()
+	if f == nil {
+		return nil
+	}
+	f.mu.Lock()
+	run, conn, selection := f.run, f.conn, f.selection
+	f.mu.Unlock()
 	if selection == 0 {
 		return nil
 	}
 	_, err := wire.MetaSelect.Do(run, conn, &wire.SelectRequest{Shard: shard, Selection: selection, Added: added, Removed: removed})
 	return err
-}
-
-// EchoInterval is how often a connection is asked for an echo, however many shards it carries.
-const EchoInterval = 500 * time.Millisecond
-
-type echo struct {
-	answered chan struct{}
-	took     time.Duration
-}
-
-// Echo times an empty question whose answer comes behind a shard's events. The question may be
-// as old as EchoInterval. It returns zero if there is no run of events, or that ends first.
-func (c *Client) Echo(shard uint32) time.Duration {
-	run, conn, selection := c.group(shard).follower.Load().current()
-	if selection == 0 {
-		return 0
-	}
-	found, shared := c.echoes.LoadOrStore(conn, &echo{answered: make(chan struct{})})
-	e := found.(*echo)
-	if !shared {
-		go func() {
-			asked := time.Now()
-			_, _ = wire.MetaSelect.Do(c.life, conn, &wire.SelectRequest{Shard: shard, Selection: selection}) // It fails only as the events end.
-			e.took = time.Since(asked)
-			close(e.answered)
-			clock.Sleep(c.life, EchoInterval*9/10-e.took)
-			c.echoes.Delete(conn)
-		}()
-	}
-	select {
-	case <-e.answered:
-		return e.took
-	case <-run.Done():
-		return 0
-	}
-}
-
-// current has no selection unless a run has started with one.
-func (f *follower) current() (run context.Context, conn *rpc.Conn, selection uint64) {
-	if f == nil {
-		return nil, nil, 0
-	}
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	return f.run, f.conn, f.selection
 }
 
 func (f *follower) listen(run context.Context, conn *rpc.Conn, slow *time.Timer) {
