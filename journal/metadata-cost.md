@@ -206,3 +206,66 @@ goroutine that syncs it, and sending followers the leader's writes, which is exa
 
 Nothing else of that size is left that keeps the formats. The large step is still for followers to take the leader's writes: two of the three decidings, about 14%.
 A quarter of these machines' time is the network's, so more cores for the role would do more for the median than any of this.
+
+## A third look, at packets
+
+**Problem.** On the fleet a metadata machine was 73% busy: 1.9 cores for the server, and 1.0 for a network that costs by the packet. A round trip to it took 7 to 9 ms, and 1.2 when idle. A commit passes two.
+**Result: a quarter fewer packets, and 9% less processor time. That is far from a half.**
+
+### The count
+
+For each server, at `workloads/many-commits.toml`'s 8,100 commits a second on 24 gateways, where each leads 2,700. Calls and keys were counted by a throwaway patch, in single runs on a busy machine, and some at a fifth of the load.
+
+| A second | Before | The floor | |
+|---|---|---|---|
+| Rounds | 290 | | |
+| Syncs | 870 | 870 | Its own rounds, and both peers'. All shards already share each |
+| Raft's writes, and as many reads | 2,000 | 1,160 | Each read of a shard or a lease cost a round of beats |
+| Bare TCP acknowledgments of those | About one in four on the fleet | 0 | Each connection carried data one way |
+| Commits arriving | 2,300 | 2,300 | One gateway's are 9 ms apart, so waiting for company gains little |
+| Writes to gateways | 2,300 to 3,500 | About 12 a round | Replies and events already share them |
+| Brakes recalled | 550 | Near 0 | Once for each connection, so only short runs have many |
+| Other calls | 550 | | Marks, leases, and timing the events' queue |
+| Keys written, for each op on each replica | 7 | 6 | |
+| Reads of Pebble, for each op on each replica | 2 to 3 | 1, on the leader | Counting activity read each new revision back, on every replica |
+| Allocations, likewise | 190 | | A quarter are keys and decoded revisions. The rest has no peak |
+
+The load's fixed part is half of the cost: a fifth of the commits took 2.1 cores, and all of them 3.4.
+
+### The changes
+
+| Change | Alone |
+|---|---|
+| **Beats, votes and replies go back along the peer's connection.** That direction is empty, so they wait behind no entries, and carry TCP's acknowledgments | Reads are confirmed while 2 MiB crawls at 10 kB/s; before, the leader was deposed. Packets were not counted alone |
+| **A read passes with the next entry of its shard,** or shares that round's beats | Not told from noise at a fifth of the load, where a shard has an entry in one round of four |
+| No heartbeat or mark for a gateway that has just had an event or a reply | With a shared echo that was later dropped, writes to gateways fell from 1,440 to 1,130 at a fifth of the load. Marks fell from 144 to 82 there, and to about 45 at the whole |
+| Activity is counted from the cache of values | Reads of revisions fell from 1,360 to 11, and of brakes from about 1,800 to 350. They were 5.5% of the fleet's profile |
+| Followers apply one shard at a time, and compactions use half of the processors. Go looks at the network only when one is free | Not measured alone |
+| A deletion's neighbouring names are scouted | Not measured alone |
+
+A separate connection for beats was the plan. It would have needed the restart gate to order two connections. A batch that comes back is believed only if it names the run that last spoke on the peer's own connection, so the gate's rule is as it was.
+Beats that overtake entries had a trap: the library sends its probe again for each answered beat, which made 105 copies in 10 s. A repeat now carries no entries.
+
+All together, on an idle 32-core AMD EPYC virtual machine, with each metadata server held to two processors, in three alternating runs. The shared echo was in these, and saved about 190 calls a second.
+
+| | Before | After |
+|---|---|---|
+| µs a commit, over the whole run | 552, 557, 552 | 507, 507, 502 |
+| Cores a server, in its middle 10 s | 1.31, 1.38, 1.38 | 1.38, 1.34, 1.31 |
+| Packets a second, for each server | 23,200, 24,600, 22,300 | 17,800, 17,900, 17,100 |
+| Threads' sleeps a second | 7,100, 6,800, 6,800 | 8,100, 7,700, 7,600 |
+| Committing, ms: half | 14.0, 13.5, 13.4 | 11.9, 11.5, 11.5 |
+| 99% | 100, 76, 76 | 55, 49, 51 |
+
+The two figures of processor time disagree. The middle of the run has no compaction, so the gain may be in the start and the end.
+
+### Not built
+
+| Idea | Why not |
+|---|---|
+| One echo for all the shards on a connection | Built, and dropped: gateways are judged by those round trips, which must be independent |
+| Followers take the leader's writes | About 12% of the server, by the profile. The leader would decide on top of what is not committed, and one bad machine would write all three copies |
+| A log file of our own | About 5%, and a new format for everything that guards against rot |
+| An answer before applying | The outcome is what applying decides |
+| Recalling brakes only after four harmful ops | 4%, in short runs only, for a looser safety rule |
+| Each round to one follower first | Half of Raft's packets, but no second chance on uneven machines |
