@@ -21,8 +21,8 @@ func deliveryBytes(ops int, e evidence, lengths map[wire.Hash]int) int {
 	return bytes
 }
 
-func (sh *shard) demand(folder uint64, ops, bytesEach int) window.Work {
-	return window.Work{Bytes: sh.server.countMembers(folder) * bytesEach, Shard: sh.commits, Ops: ops}
+func (sh *shard) demand(folder uint64, ops, bytesEach int, follows bool) window.Work {
+	return window.Work{Bytes: sh.server.countMembers(folder) * bytesEach, Shard: sh.commits, Ops: ops, Follows: follows}
 }
 
 func (s *Server) countMembers(folder uint64) int {

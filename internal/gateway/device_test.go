@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"net"
 	"slices"
 	"sync"
 	"time"
@@ -66,9 +67,16 @@ func (c *cluster) enrol(name string, permission wire.Permission) rpc.Dialer {
 
 // join starts a device that follows the folder, and can reach only one gateway until it roams.
 func (c *cluster) join(name string, permission wire.Permission, gateway int) *device {
+	return c.joinOver(name, permission, gateway, func(conn net.Conn) net.Conn { return conn })
+}
+
+func (c *cluster) joinOver(name string, permission wire.Permission, gateway int, path func(net.Conn) net.Conn) *device {
 	d := &device{cluster: c, dialer: c.enrol(name, permission), cable: &cable{}, gate: make(gate, 1), blocks: map[wire.Hash][]byte{}, heard: map[uint64][]uint64{}}
 	d.cable.only.Store(&c.gateways[gateway].address)
-	d.dialer.Network = d.cable.dial
+	d.dialer.Network = func(ctx context.Context, address string) (net.Conn, error) {
+		conn, err := d.cable.dial(ctx, address)
+		return path(conn), err
+	}
 	d.Client = link.New(link.Config{
 		Gateways: []string{c.gateways[gateway].address}, Dialer: d.dialer, Logger: quiet,
 		OnWelcome:  func(w *wire.Welcome) { d.locked(func() { d.grants = w.Grants }) },

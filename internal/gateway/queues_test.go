@@ -113,26 +113,41 @@ func TestContentIsNotSentAgainWhileItWouldBeRefused(t *testing.T) {
 		})
 		time.Sleep(20 * time.Second)
 		require.Less(t, d.cable.sent.Load(), int64(small+large)*11/10)
-		require.InEpsilon(t, small+large, c.gateways[0].count("wasted_bytes_total"), 0.01)
+		require.Zero(t, c.gateways[0].count("wasted_bytes_total"), "its beats had ended the credit")
 		c.gateways[0].upstream.stalled.Store(nil)
 		require.NoError(t, saving.Wait())
 		d.hears(2)
 	})
 }
 
-func TestContentWaitsForItsTurnOnANewConnection(t *testing.T) {
+func TestContentWaitsForItsTurnOnANewConnectionOrAnIdleOne(t *testing.T) {
 	rpctest.Simulate(t, func(t *testing.T) {
 		const size = 512 << 10
 		c := startGateways(t, 1, gateway.Limits{})
-		first, later := c.join("first", wire.Permission_WRITE, 0), c.join("later", wire.Permission_WRITE, 0)
+		first, idle := c.join("first", wire.Permission_WRITE, 0), c.beside("other").join("idle", wire.Permission_WRITE, 0)
 		c.stallBlockServers(0)
-		filling := first.saveUnoffered(40)
-		c.eventually(func() bool { return c.gateways[0].count("commits_in_line") > 16 })
-		saving := saveMany(1, size, later)
+		filling := first.saveUnoffered(60)
+		time.Sleep(wire.DeviceBeat + 100*time.Millisecond)
+		later := c.join("later", wire.Permission_WRITE, 0)
+		saving := saveMany(1, size, idle, later)
 		time.Sleep(500 * time.Millisecond)
 		c.gateways[0].upstream.stalled.Store(nil)
 		require.NoError(t, errors.Join(saving.Wait(), filling.Wait()))
-		require.Less(t, later.cable.sent.Load(), int64(size*11/10))
+		require.Less(t, max(idle.cable.sent.Load(), later.cable.sent.Load()), int64(size*11/10))
+	})
+}
+
+func TestARefusedCommitsContentIsSentOnlyOnceMore(t *testing.T) {
+	rpctest.Simulate(t, func(t *testing.T) {
+		const size = 512 << 10
+		c := startGateways(t, 1, gateway.Limits{})
+		d := c.join("writer", wire.Permission_WRITE, 0)
+		c.gateways[0].upstream.stall(c.hasRole("meta"))
+		saving := saveMany(1, size, d)
+		time.Sleep(20 * time.Second)
+		c.gateways[0].upstream.stalled.Store(nil)
+		require.NoError(t, saving.Wait())
+		require.InEpsilon(t, 2*size, d.cable.sent.Load(), 0.1)
 	})
 }
 

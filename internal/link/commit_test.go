@@ -8,31 +8,26 @@ import (
 	"vouch/internal/wire"
 )
 
-func TestASeriesGoesOnlyWhereItsOrderIsKept(t *testing.T) {
+func TestASeriesStaysOnOneConnection(t *testing.T) {
 	var routes commitRoutes
-	newer, older, id := new(connection), new(connection), uint64(0)
+	first, other, id := new(connection), new(connection), uint64(0)
 	begin := func(n *connection) *commitRoute {
 		id++
 		r := routes.of(&wire.CommitRequest{Series: id})
 		require.True(t, r.takes(n, 0))
 		return r
 	}
-	begin(newer).note(newer, 0, &wire.CommitReply{Ordered: true})
+	r := begin(first)
+	require.True(t, r.takes(first, 1))
+	require.False(t, r.takes(other, 2))
+	require.False(t, r.takes(first, 3), "the gateway would wait for the one before")
 
-	r := begin(newer)
-	require.True(t, r.takes(newer, 1))
-	require.False(t, r.takes(older, 2))
-	require.False(t, r.takes(newer, 3), "the gateway would wait for the one before")
-
-	begin(older).note(older, 0, new(wire.CommitReply))
-	require.False(t, begin(older).takes(older, 1))
-
-	r = begin(newer)
+	r = begin(first)
 	second, leaveSecond := r.follow(t.Context(), 1)
 	defer leaveSecond()
 	fourth, leaveFourth := r.follow(t.Context(), 3)
 	defer leaveFourth()
-	r.note(newer, 2, nil)
+	r.giveUp(2)
 	require.NoError(t, second.Err())
 	require.Error(t, fourth.Err())
 }

@@ -137,7 +137,7 @@ func transferApart[Request, Reply any](ctx context.Context, n *connection, load 
 }
 
 func (n *connection) hello(ctx context.Context) error {
-	request := &wire.HelloRequest{Build: n.client.cfg.Build, Narrow: n.narrow.Load(), Homes: true, Offers: true, TellsHeld: true, Extra: n.extra.Load(), Instance: n.client.cfg.Instance}
+	request := &wire.HelloRequest{Build: n.client.cfg.Build, Narrow: n.narrow.Load(), Homes: true, TellsHeld: true, Extra: n.extra.Load(), Instance: n.client.cfg.Instance}
 	n.describePlace(request)
 	if kept := n.client.keptRestrictions(); len(kept.Restrictions)+len(kept.Earlier) > 0 {
 		request.RestrictionsOf, request.RestrictionsSignature = &kept.Restored, kept.Signature

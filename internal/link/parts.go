@@ -8,10 +8,9 @@ import (
 
 // PutSplice is Put for a block that the servers have most of.
 func (c *Client) PutSplice(ctx context.Context, request *wire.PutSpliceRequest) error {
-	_, err := upload(ctx, c, request.Folder, func(n *connection, _ bool) (*wire.Empty, error) {
+	return c.put(ctx, request.Folder, func(n *connection) (*wire.Empty, error) {
 		return transfer(ctx, n, cargo{up: request.SizeVT()}, wire.GatewayPutSplice, request)
 	})
-	return err
 }
 
 // GetSplice fetches a block as a splice, unchecked. One may have megabytes of new bytes, so it goes the way of a whole block.

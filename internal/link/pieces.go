@@ -57,7 +57,7 @@ func (c *Client) Put(ctx context.Context, request *wire.PutBlockRequest) error {
 }
 
 func (c *Client) putWhole(ctx context.Context, request *wire.PutBlockRequest, givesUp bool) error {
-	_, err := upload(ctx, c, request.Folder, func(n *connection, _ bool) (*wire.Empty, error) {
+	return c.put(ctx, request.Folder, func(n *connection) (*wire.Empty, error) {
 		began := time.Now()
 		reply, err := transfer(ctx, n, cargo{up: request.SizeVT()}, wire.GatewayPut, request)
 		if givesUp && rpc.IsDrop(err) && ctx.Err() == nil && time.Since(began) > slowPut {
@@ -65,7 +65,6 @@ func (c *Client) putWhole(ctx context.Context, request *wire.PutBlockRequest, gi
 		}
 		return reply, err
 	})
-	return err
 }
 
 func (c *Client) putInPieces(ctx context.Context, request *wire.PutBlockRequest) error {
@@ -108,12 +107,11 @@ func (c *Client) putInPieces(ctx context.Context, request *wire.PutBlockRequest)
 
 // putPiece goes the way of a whole block, so that it keeps nothing small waiting.
 func (c *Client) putPiece(ctx context.Context, folder uint64, piece *wire.Block) error {
-	_, err := upload(ctx, c, folder, func(n *connection, _ bool) (*wire.Empty, error) {
+	return c.put(ctx, folder, func(n *connection) (*wire.Empty, error) {
 		reply, err := transfer(ctx, n, cargo{up: wire.BlockSize}, wire.GatewayPut, &wire.PutBlockRequest{Folder: folder, Blocks: []*wire.Block{piece}})
 		if rpc.IsDrop(err) {
 			c.resuming.lostAt.Store(new(time.Now()))
 		}
 		return reply, err
 	})
-	return err
 }

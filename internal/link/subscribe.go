@@ -178,7 +178,7 @@ func (n *connection) updated(update *wire.Update, frame *[]byte) {
 		return
 	}
 	if update.Busy {
-		n.offers.note(update.Folder, true)
+		n.credit.hear(update.Folder, true)
 	}
 	c := n.client
 	c.mu.Lock()

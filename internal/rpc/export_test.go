@@ -1,7 +1,7 @@
 package rpc
 
 // StopBeating breaks the promise of the last beat.
-func (c *Conn) StopBeating() { c.alive.beat.Store(nil) }
+func (c *Conn) StopBeating() { c.alive.beats.Add(1) }
 
 // Dozes reports that the watchdog has no tick coming.
 func (c *Conn) Dozes() bool {

@@ -68,6 +68,10 @@ func (c *Conn) receive(h header) error {
 		c.settle(h.call, result{err: explainNotServed(parseError(payload), c.peer)})
 	case h.kind == kindPong:
 		c.alive.doubted.Store(false)
+	case h.kind == kindBeat:
+		if listener, ok := c.Session.Load().(Listener); ok {
+			listener.HearBeat(h.method)
+		}
 	case h.kind == kindCancel:
 		c.stopServing(h.call)
 	case h.kind == kindPing && c.Backlog() == 0: // Anything queued is as good as a pong.

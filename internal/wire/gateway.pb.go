@@ -37,7 +37,7 @@ type HelloRequest struct {
 	Address               string                 `protobuf:"bytes,200,opt,name=address,proto3" json:"address,omitempty"`                                                         // The device's own IP address on this connection.
 	Listening             string                 `protobuf:"bytes,201,opt,name=listening,proto3" json:"listening,omitempty"`                                                     // Where its neighbours reach it, if anywhere.
 	TellsHeld             bool                   `protobuf:"varint,160,opt,name=tells_held,json=tellsHeld,proto3" json:"tells_held,omitempty"`                                   // It tells of the files that it holds.
-	Offers                bool                   `protobuf:"varint,170,opt,name=offers,proto3" json:"offers,omitempty"`                                                          // It offers its commits first, once it has been told to.
+	Offers                bool                   `protobuf:"varint,170,opt,name=offers,proto3" json:"offers,omitempty"`                                                          // Only the seventh release reads it, and then expects offers of that release's kind. Leave it unset.
 	unknownFields         protoimpl.UnknownFields
 	sizeCache             protoimpl.SizeCache
 }
@@ -561,7 +561,7 @@ type Update struct {
 	// again when it is ready, and so sets the pace of its own catch-up.
 	More          bool      `protobuf:"varint,6,opt,name=more,proto3" json:"more,omitempty"`
 	Locks         *LockNews `protobuf:"bytes,60,opt,name=locks,proto3" json:"locks,omitempty"` // An update with this has nothing else.
-	Busy          bool      `protobuf:"varint,170,opt,name=busy,proto3" json:"busy,omitempty"` // The folder's commits have lately had to wait, so each should be offered first.
+	Busy          bool      `protobuf:"varint,170,opt,name=busy,proto3" json:"busy,omitempty"` // The folder's credit has ended, since its commits are likely to wait.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -675,6 +675,7 @@ type CommitRequest struct {
 	Ticket        *uint64          `protobuf:"varint,41,opt,name=ticket,proto3,oneof" json:"ticket,omitempty"`
 	Cursor        *Cursor          `protobuf:"bytes,150,opt,name=cursor,proto3" json:"cursor,omitempty"`                                                                                                   // The device's, if it has one. Servers whose log lacks it refuse the commit, as after a restore.
 	BrakeUsed     map[uint64]int64 `protobuf:"bytes,40,rep,name=brake_used,json=brakeUsed,proto3" json:"brake_used,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"` // What replies said of other folders, which other gateways may serve, less what has drained since.
+	Offer         *uint64          `protobuf:"fixed64,42,opt,name=offer,proto3,oneof" json:"offer,omitempty"`                                                                                              // The id of its Offer, or zero if it came on credit. The seventh release sets none.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -800,6 +801,13 @@ func (x *CommitRequest) GetBrakeUsed() map[uint64]int64 {
 	return nil
 }
 
+func (x *CommitRequest) GetOffer() uint64 {
+	if x != nil && x.Offer != nil {
+		return *x.Offer
+	}
+	return 0
+}
+
 type CommitReply struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Outcomes      []*Outcome             `protobuf:"bytes,1,rep,name=outcomes,proto3" json:"outcomes,omitempty"`                      // One for each op. If there are none, the commit is to be sent again.
@@ -809,7 +817,8 @@ type CommitReply struct {
 	Unlimited     bool                   `protobuf:"varint,5,opt,name=unlimited,proto3" json:"unlimited,omitempty"`                   // The folder has no quota, so no upload can take the room that an earlier one needs.
 	Ticket        uint64                 `protobuf:"varint,41,opt,name=ticket,proto3" json:"ticket,omitempty"`                        // If set, nothing refuses the commit now, and it is to be sent again with this.
 	BrakeUsed     int64                  `protobuf:"varint,40,opt,name=brake_used,json=brakeUsed,proto3" json:"brake_used,omitempty"` // How much of its threshold the device has used in this folder, if the commit counted.
-	Busy          bool                   `protobuf:"varint,170,opt,name=busy,proto3" json:"busy,omitempty"`                           // As in Update.
+	Busy          bool                   `protobuf:"varint,170,opt,name=busy,proto3" json:"busy,omitempty"`                           // As in Update. Without it, the folder has credit again.
+	ServedNs      int64                  `protobuf:"varint,42,opt,name=served_ns,json=servedNs,proto3" json:"served_ns,omitempty"`    // From its turn until this reply, which says nothing of the device's link.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -898,6 +907,13 @@ func (x *CommitReply) GetBusy() bool {
 		return x.Busy
 	}
 	return false
+}
+
+func (x *CommitReply) GetServedNs() int64 {
+	if x != nil {
+		return x.ServedNs
+	}
+	return 0
 }
 
 // MissingRequest asks which of these hashes have to be sent.
@@ -1423,10 +1439,13 @@ func (x *Interest) GetRemoved() []uint64 {
 
 // Relay passes to an interested gateway what its subscribers may soon need, with no reply.
 type Relay struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Folder        uint64                 `protobuf:"varint,1,opt,name=folder,proto3" json:"folder,omitempty"`
-	Blocks        []*Block               `protobuf:"bytes,2,rep,name=blocks,proto3" json:"blocks,omitempty"`
-	Incoming      *Incoming              `protobuf:"bytes,3,opt,name=incoming,proto3" json:"incoming,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Folder   uint64                 `protobuf:"varint,1,opt,name=folder,proto3" json:"folder,omitempty"`
+	Blocks   []*Block               `protobuf:"bytes,2,rep,name=blocks,proto3" json:"blocks,omitempty"`
+	Incoming *Incoming              `protobuf:"bytes,3,opt,name=incoming,proto3" json:"incoming,omitempty"`
+	// The hashes of a Carry that its commit may overtake. They are told again, with `ended`, once it has arrived or failed.
+	Coming        []byte `protobuf:"bytes,40,opt,name=coming,proto3" json:"coming,omitempty"`
+	Ended         bool   `protobuf:"varint,41,opt,name=ended,proto3" json:"ended,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1482,15 +1501,29 @@ func (x *Relay) GetIncoming() *Incoming {
 	return nil
 }
 
-// Carry passes a commit's small content to an interested gateway, before the commit is proposed.
+func (x *Relay) GetComing() []byte {
+	if x != nil {
+		return x.Coming
+	}
+	return nil
+}
+
+func (x *Relay) GetEnded() bool {
+	if x != nil {
+		return x.Ended
+	}
+	return false
+}
+
+// Carry passes a commit's small content to an interested gateway. The commit does not wait for it.
 type Carry struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Folder        uint64                 `protobuf:"varint,1,opt,name=folder,proto3" json:"folder,omitempty"`
 	Blocks        []*Block               `protobuf:"bytes,2,rep,name=blocks,proto3" json:"blocks,omitempty"`
-	BytesEach     uint32                 `protobuf:"varint,3,opt,name=bytes_each,json=bytesEach,proto3" json:"bytes_each,omitempty"` // The room to reserve for each subscriber there.
+	BytesEach     uint32                 `protobuf:"varint,3,opt,name=bytes_each,json=bytesEach,proto3" json:"bytes_each,omitempty"` // The room that each subscriber there will take.
 	Wait          bool                   `protobuf:"varint,4,opt,name=wait,proto3" json:"wait,omitempty"`                            // For that room.
-	Op            []byte                 `protobuf:"bytes,5,opt,name=op,proto3" json:"op,omitempty"`                                 // The commit's first. The room is reserved until its revision is published.
-	Last          bool                   `protobuf:"varint,6,opt,name=last,proto3" json:"last,omitempty"`                            // The commit waits for no other room, so this may be kept for longer.
+	Op            []byte                 `protobuf:"bytes,5,opt,name=op,proto3" json:"op,omitempty"`
+	Last          bool                   `protobuf:"varint,6,opt,name=last,proto3" json:"last,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1569,7 +1602,8 @@ func (x *Carry) GetLast() bool {
 
 type CarryReply struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Full          bool                   `protobuf:"varint,1,opt,name=full,proto3" json:"full,omitempty"`
+	Full          bool                   `protobuf:"varint,1,opt,name=full,proto3" json:"full,omitempty"`        // The blocks are kept, but there is no room yet.
+	Members       uint32                 `protobuf:"varint,40,opt,name=members,proto3" json:"members,omitempty"` // The folder's subscribers there.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1609,6 +1643,13 @@ func (x *CarryReply) GetFull() bool {
 		return x.Full
 	}
 	return false
+}
+
+func (x *CarryReply) GetMembers() uint32 {
+	if x != nil {
+		return x.Members
+	}
+	return 0
 }
 
 // Standing is how a gateway is doing, for the others to compare themselves with.
@@ -2255,12 +2296,15 @@ func (x *Histogram) GetCounts() []uint64 {
 	return nil
 }
 
-// Offer asks for a Turn, before content is sent. A connection has one out for each folder.
+// Offer asks for a Turn, before content is sent. A folder's commits get theirs in the order of their offers.
 type Offer struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Folder        uint64                 `protobuf:"varint,1,opt,name=folder,proto3" json:"folder,omitempty"`
-	Ops           uint32                 `protobuf:"varint,2,opt,name=ops,proto3" json:"ops,omitempty"` // Zero withdraws the last.
+	Ops           uint32                 `protobuf:"varint,2,opt,name=ops,proto3" json:"ops,omitempty"` // Zero withdraws the offer with this id, unless it is for a put.
 	Bytes         uint32                 `protobuf:"varint,3,opt,name=bytes,proto3" json:"bytes,omitempty"`
+	Id            uint64                 `protobuf:"fixed64,40,opt,name=id,proto3" json:"id,omitempty"`          // The seventh release has none, and one offer out for each folder.
+	Follows       bool                   `protobuf:"varint,41,opt,name=follows,proto3" json:"follows,omitempty"` // It is not the first of its series.
+	Put           bool                   `protobuf:"varint,42,opt,name=put,proto3" json:"put,omitempty"`         // It takes no room, and only asks whether the folder is served.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2316,11 +2360,35 @@ func (x *Offer) GetBytes() uint32 {
 	return 0
 }
 
-// Turn answers an Offer. Room is kept for the connection's next commit in the folder.
+func (x *Offer) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *Offer) GetFollows() bool {
+	if x != nil {
+		return x.Follows
+	}
+	return false
+}
+
+func (x *Offer) GetPut() bool {
+	if x != nil {
+		return x.Put
+	}
+	return false
+}
+
+// Turn answers an Offer. Room is kept for the commit that names it.
 type Turn struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Folder        uint64                 `protobuf:"varint,1,opt,name=folder,proto3" json:"folder,omitempty"`
 	Crowded       bool                   `protobuf:"varint,2,opt,name=crowded,proto3" json:"crowded,omitempty"` // The gateway is short of processor time, and may seem silent.
+	Id            uint64                 `protobuf:"fixed64,40,opt,name=id,proto3" json:"id,omitempty"`
+	Busy          bool                   `protobuf:"varint,41,opt,name=busy,proto3" json:"busy,omitempty"`      // As in CommitReply, when the offer came.
+	Refusal       string                 `protobuf:"bytes,42,opt,name=refusal,proto3" json:"refusal,omitempty"` // If set, why the content would be refused for now. No room is kept.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2367,6 +2435,27 @@ func (x *Turn) GetCrowded() bool {
 		return x.Crowded
 	}
 	return false
+}
+
+func (x *Turn) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *Turn) GetBusy() bool {
+	if x != nil {
+		return x.Busy
+	}
+	return false
+}
+
+func (x *Turn) GetRefusal() string {
+	if x != nil {
+		return x.Refusal
+	}
+	return ""
 }
 
 var File_gateway_proto protoreflect.FileDescriptor
@@ -2427,7 +2516,7 @@ const file_gateway_proto_rawDesc = "" +
 	"\x05after\x18\x05 \x01(\v2\r.vouch.CursorR\x05after\x12\x12\n" +
 	"\x04more\x18\x06 \x01(\bR\x04more\x12%\n" +
 	"\x05locks\x18< \x01(\v2\x0f.vouch.LockNewsR\x05locks\x12\x13\n" +
-	"\x04busy\x18\xaa\x01 \x01(\bR\x04busy\"\x91\x04\n" +
+	"\x04busy\x18\xaa\x01 \x01(\bR\x04busy\"\xb6\x04\n" +
 	"\rCommitRequest\x12\x16\n" +
 	"\x06folder\x18\x01 \x01(\x04R\x06folder\x12\x1b\n" +
 	"\x03ops\x18\x02 \x03(\v2\t.vouch.OpR\x03ops\x12$\n" +
@@ -2442,12 +2531,14 @@ const file_gateway_proto_rawDesc = "" +
 	"\x06ticket\x18) \x01(\x04H\x01R\x06ticket\x88\x01\x01\x12&\n" +
 	"\x06cursor\x18\x96\x01 \x01(\v2\r.vouch.CursorR\x06cursor\x12B\n" +
 	"\n" +
-	"brake_used\x18( \x03(\v2#.vouch.CommitRequest.BrakeUsedEntryR\tbrakeUsed\x1a<\n" +
+	"brake_used\x18( \x03(\v2#.vouch.CommitRequest.BrakeUsedEntryR\tbrakeUsed\x12\x19\n" +
+	"\x05offer\x18* \x01(\x06H\x02R\x05offer\x88\x01\x01\x1a<\n" +
 	"\x0eBrakeUsedEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01B\v\n" +
 	"\t_restoredB\t\n" +
-	"\a_ticket\"\xef\x01\n" +
+	"\a_ticketB\b\n" +
+	"\x06_offer\"\x8c\x02\n" +
 	"\vCommitReply\x12*\n" +
 	"\boutcomes\x18\x01 \x03(\v2\x0e.vouch.OutcomeR\boutcomes\x12\x18\n" +
 	"\amissing\x18\x02 \x01(\fR\amissing\x12\x16\n" +
@@ -2457,7 +2548,8 @@ const file_gateway_proto_rawDesc = "" +
 	"\x06ticket\x18) \x01(\x04R\x06ticket\x12\x1d\n" +
 	"\n" +
 	"brake_used\x18( \x01(\x03R\tbrakeUsed\x12\x13\n" +
-	"\x04busy\x18\xaa\x01 \x01(\bR\x04busy\"\xb0\x01\n" +
+	"\x04busy\x18\xaa\x01 \x01(\bR\x04busy\x12\x1b\n" +
+	"\tserved_ns\x18* \x01(\x03R\bservedNs\"\xb0\x01\n" +
 	"\x0eMissingRequest\x12\x16\n" +
 	"\x06folder\x18\x01 \x01(\x04R\x06folder\x12\x16\n" +
 	"\x06hashes\x18\x02 \x01(\fR\x06hashes\x12\x18\n" +
@@ -2495,11 +2587,13 @@ const file_gateway_proto_rawDesc = "" +
 	"\x06hashes\x18\x02 \x01(\fR\x06hashes\":\n" +
 	"\bInterest\x12\x14\n" +
 	"\x05added\x18\x01 \x03(\x04R\x05added\x12\x18\n" +
-	"\aremoved\x18\x02 \x03(\x04R\aremoved\"r\n" +
+	"\aremoved\x18\x02 \x03(\x04R\aremoved\"\xa0\x01\n" +
 	"\x05Relay\x12\x16\n" +
 	"\x06folder\x18\x01 \x01(\x04R\x06folder\x12$\n" +
 	"\x06blocks\x18\x02 \x03(\v2\f.vouch.BlockR\x06blocks\x12+\n" +
-	"\bincoming\x18\x03 \x01(\v2\x0f.vouch.IncomingR\bincoming\"\x9c\x01\n" +
+	"\bincoming\x18\x03 \x01(\v2\x0f.vouch.IncomingR\bincoming\x12\x16\n" +
+	"\x06coming\x18( \x01(\fR\x06coming\x12\x14\n" +
+	"\x05ended\x18) \x01(\bR\x05ended\"\x9c\x01\n" +
 	"\x05Carry\x12\x16\n" +
 	"\x06folder\x18\x01 \x01(\x04R\x06folder\x12$\n" +
 	"\x06blocks\x18\x02 \x03(\v2\f.vouch.BlockR\x06blocks\x12\x1d\n" +
@@ -2507,10 +2601,11 @@ const file_gateway_proto_rawDesc = "" +
 	"bytes_each\x18\x03 \x01(\rR\tbytesEach\x12\x12\n" +
 	"\x04wait\x18\x04 \x01(\bR\x04wait\x12\x0e\n" +
 	"\x02op\x18\x05 \x01(\fR\x02op\x12\x12\n" +
-	"\x04last\x18\x06 \x01(\bR\x04last\" \n" +
+	"\x04last\x18\x06 \x01(\bR\x04last\":\n" +
 	"\n" +
 	"CarryReply\x12\x12\n" +
-	"\x04full\x18\x01 \x01(\bR\x04full\"\xe9\x01\n" +
+	"\x04full\x18\x01 \x01(\bR\x04full\x12\x18\n" +
+	"\amembers\x18( \x01(\rR\amembers\"\xe9\x01\n" +
 	"\bStanding\x12!\n" +
 	"\ffresh_groups\x18\x01 \x03(\rR\vfreshGroups\x12\x18\n" +
 	"\adevices\x18\x02 \x01(\rR\adevices\x12\x1c\n" +
@@ -2566,14 +2661,20 @@ const file_gateway_proto_rawDesc = "" +
 	"longest_ms\x18\x02 \x01(\x03R\tlongestMs\"I\n" +
 	"\tHistogram\x12$\n" +
 	"\x0eupper_bounds_s\x18\x01 \x03(\x01R\fupperBoundsS\x12\x16\n" +
-	"\x06counts\x18\x02 \x03(\x04R\x06counts\"G\n" +
+	"\x06counts\x18\x02 \x03(\x04R\x06counts\"\x83\x01\n" +
 	"\x05Offer\x12\x16\n" +
 	"\x06folder\x18\x01 \x01(\x04R\x06folder\x12\x10\n" +
 	"\x03ops\x18\x02 \x01(\rR\x03ops\x12\x14\n" +
-	"\x05bytes\x18\x03 \x01(\rR\x05bytes\"8\n" +
+	"\x05bytes\x18\x03 \x01(\rR\x05bytes\x12\x0e\n" +
+	"\x02id\x18( \x01(\x06R\x02id\x12\x18\n" +
+	"\afollows\x18) \x01(\bR\afollows\x12\x10\n" +
+	"\x03put\x18* \x01(\bR\x03put\"v\n" +
 	"\x04Turn\x12\x16\n" +
 	"\x06folder\x18\x01 \x01(\x04R\x06folder\x12\x18\n" +
-	"\acrowded\x18\x02 \x01(\bR\acrowdedB\x15Z\x13vouch/internal/wireb\x06proto3"
+	"\acrowded\x18\x02 \x01(\bR\acrowded\x12\x0e\n" +
+	"\x02id\x18( \x01(\x06R\x02id\x12\x12\n" +
+	"\x04busy\x18) \x01(\bR\x04busy\x12\x18\n" +
+	"\arefusal\x18* \x01(\tR\arefusalB\x15Z\x13vouch/internal/wireb\x06proto3"
 
 var (
 	file_gateway_proto_rawDescOnce sync.Once

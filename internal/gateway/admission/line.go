@@ -37,8 +37,9 @@ type Work struct {
 	Bytes int
 	Rank  Rank
 	// A commit that this gateway will propose needs room in its shard too.
-	Shard *Shard
-	Ops   int
+	Shard   *Shard
+	Ops     int
+	Follows bool // It is not the first of its series.
 }
 
 // Line shares a Limit among keys. A turn costs the logarithm of those that wait. Set the Limit before use.
@@ -49,6 +50,7 @@ type Line[K comparable] struct {
 	shares           map[K]*share // Those that hold or wait, or did lately.
 	heavy            []*share     // Those that may hold more than they count for.
 	keys             int          // Those that wait.
+	committing       int          // Those of them that have a commit waiting.
 	arrivals         uint64
 	waiting          list.List // Every ticket that does, oldest first.
 	ranks            [ownCommit]rota
@@ -91,6 +93,9 @@ func (l *Line[K]) Join(now time.Time, key K, t *Ticket) {
 	s := l.share(now, key)
 	t.share, t.since, t.Bytes = s, now, max(t.Bytes, 1)
 	t.inQueue, t.inLine = s.queues[t.kind()].tickets.PushBack(t), l.waiting.PushBack(t)
+	if t.Shard != nil && t.inQueue.Prev() == nil {
+		l.committing++
+	}
 	if s.waiting++; s.waiting == 1 {
 		l.keys, l.arrivals, s.number = l.keys+1, l.arrivals+1, l.arrivals
 	}
@@ -132,9 +137,10 @@ func (l *Line[K]) pause(now time.Time, key K, by int) {
 }
 
 // Busy reports whether a key's next commit is likely to wait, and so should do that without its content.
+// Any is, once many keys have commits waiting.
 func (l *Line[K]) Busy(now time.Time, key K) bool {
 	s := l.shares[key]
-	return s != nil && (now.Sub(s.waitedAt) < busyFor || s.waited(now) > busyAfter)
+	return l.committing > fewKeys || s != nil && (now.Sub(s.waitedAt) < busyFor || s.waited(now) > busyAfter)
 }
 
 // State is a line at one moment.
@@ -241,6 +247,9 @@ func (l *Line[K]) dequeue(t *Ticket) {
 	s := t.share
 	s.queues[t.kind()].tickets.Remove(t.inQueue)
 	l.waiting.Remove(t.inLine)
+	if t.Shard != nil && s.queues[ownCommit].tickets.Len() == 0 {
+		l.committing--
+	}
 	if t.inQueue, t.inLine, s.waiting = nil, nil, s.waiting-1; s.waiting == 0 {
 		l.keys--
 	}
@@ -294,7 +303,7 @@ func (l *Line[K]) count(t *Ticket, sign int) {
 		l.catchingUp += sign * t.Bytes
 	}
 	if t.Shard != nil {
-		t.Shard.held += sign * commits(t.Ops)
+		t.Shard.held += sign * t.shardOps()
 	}
 	if heavy := s.held > light; heavy && !wasHeavy {
 		l.heavy = append(l.heavy, s)

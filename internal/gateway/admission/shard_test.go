@@ -68,7 +68,7 @@ func TestAnotherGatewaysCommitWaitsForNoShardHere(t *testing.T) {
 func TestAStallShrinksNothingAndAStandingQueueDoes(t *testing.T) {
 	now, line, shard := time.Unix(1e9, 0), Line[int]{Limit: Deliveries()}, NewShard()
 	roundOfLateCommits := func() (size int) {
-		commits := make([]Ticket, shard.limit.Floor)
+		commits := make([]Ticket, shard.limit.Floor/proposalOps)
 		for i := range commits {
 			commits[i].Work = Work{Shard: shard, Ops: 1}
 			line.Join(now, i, &commits[i])

@@ -7,9 +7,6 @@ import (
 	"vouch/internal/wire"
 )
 
-// sharedContentBytes bounds the inline content of commits that share a proposal, since they share an update too.
-const sharedContentBytes = 2 << 20
-
 // Proposer gives a commit to its shard, which takes all of it or none.
 type Proposer func(context.Context, *wire.ShardCommit) (*wire.ShardCommitReply, error)
 
@@ -55,13 +52,13 @@ func (m *Member) Propose(ctx context.Context, commit *wire.ShardCommit, propose 
 
 // ready returns the first commit, and those behind it that are stored and fit one proposal with it.
 func (s *series) ready() []*Member {
-	ops, opBytes, content := 0, 0, 0
+	ops, opBytes := 0, 0
 	for i, m := range s.members {
 		if m == nil || m.commit == nil {
 			return slices.Clone(s.members[:i])
 		}
-		ops, opBytes, content = ops+len(m.commit.Ops), opBytes+m.commit.SizeVT(), content+wire.DataBytes(m.carries...)
-		if i > 0 && (ops > wire.MaxCommitOps || opBytes > wire.MaxSmallBytes || content > sharedContentBytes) {
+		ops, opBytes = ops+len(m.commit.Ops), opBytes+m.commit.SizeVT()
+		if i > 0 && (ops > wire.MaxCommitOps || opBytes > wire.MaxSmallBytes) {
 			return slices.Clone(s.members[:i])
 		}
 	}

@@ -80,10 +80,14 @@ func (q *Queue[O]) ready(waiting order.Waiting, isBehind bool) []O {
 			ops = first
 		}
 	}
-	if q.series.ordered || q.series.busy {
-		return order.Shorten(ops, shortCommitBytes, describe)
+	if !q.series.ordered && !q.series.busy {
+		return ops
 	}
-	return ops
+	short := order.Shorten(ops, shortCommitBytes, describe)
+	if q.series.keepsBack(len(short), len(short) < len(ops)) {
+		return nil
+	}
+	return short
 }
 
 func (p *Pending) isReady() bool { return p.State == Ready || p.State == Uploaded }

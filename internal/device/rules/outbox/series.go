@@ -9,17 +9,18 @@ import (
 const (
 	// shortCommitBytes keeps a commit on the main connection, and its update inline.
 	shortCommitBytes = 256 << 10
-	// A folder may have out one full commit's bytes more than have been promptly answered together, up to this.
-	// So a slow link gets little more of a queue than one commit would give it.
-	maxBytesOut = 8 << 20
+	// A folder may have out one full commit's bytes, or twice what its link has promptly carried together, up to this.
+	maxBytesOut = 16 << 20
 	// maxFollowers is for all folders together, and is well within a gateway's limit for one device.
 	maxFollowers = 2 * wire.MaxCommitsOut
+	// fullCommitOps repay a turn, however little content they have.
+	fullCommitOps = 64
 )
 
 // series is what a folder has out. It begins with a commit that follows none, and ends when all are answered.
 type series struct {
-	ordered bool // The last answer was prompt, and from a gateway that keeps commits in order.
-	busy    bool // It said that the folder's commits wait, and a long one would keep others waiting.
+	ordered bool // The last answer allowed more commits out, and the link had carried its commit promptly.
+	busy    bool // It said that the folder's commits wait for their turns.
 	carried int  // The most bytes that were out when a commit left that was then answered so.
 
 	id               uint64
@@ -33,7 +34,12 @@ type series struct {
 // hasRoom reports whether another commit may leave.
 func (s *series) hasRoom() bool {
 	return s.commitsOut == 0 ||
-		s.ordered && !s.broken && s.commitsOut < wire.MaxCommitsOut && s.bytesOut < min(maxCommitBytes+s.carried, maxBytesOut)
+		s.ordered && !s.broken && s.commitsOut < wire.MaxCommitsOut && s.bytesOut < min(max(maxCommitBytes, 2*s.carried), maxBytesOut)
+}
+
+// keepsBack reports a short commit that would wait in line behind another. It gathers more saves here instead.
+func (s *series) keepsBack(ops int, isCut bool) bool {
+	return s.busy && s.commitsOut > 0 && !isCut && ops < fullCommitOps
 }
 
 func (s *series) add(request *wire.CommitRequest) {

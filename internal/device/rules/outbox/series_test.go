@@ -111,12 +111,12 @@ func TestOnlyWhatIsMissingIsSentAgain(t *testing.T) {
 func TestWhatIsOutIsBounded(t *testing.T) {
 	r := newRig(t)
 	q := r.orderedFolder(1)
-	for range 400 {
+	for range 600 {
 		r.add(q, 128<<10, 0)
 	}
 	out := r.allNext()
-	for _, mib := range []int{2, 4, 6, 8, 8} {
-		require.Len(t, out, 4*mib)
+	for _, mib := range []int{2, 4, 8, 16, 16} {
+		require.Equal(t, 4*mib, len(out))
 		for range len(out) {
 			require.Len(t, out[0].Ops, 2)
 			r.Finish(out[0], taken(out[0]))
@@ -131,7 +131,22 @@ func TestWhatIsOutIsBounded(t *testing.T) {
 	}
 }
 
-func TestAnOlderGatewayGetsOneCommit(t *testing.T) {
+func TestOnlyFullCommitsFollowOneThatWaitsInLine(t *testing.T) {
+	r := newRig(t)
+	q := r.orderedFolder(1)
+	_, requests := r.sendEach(q, 1)
+	busy := taken(requests[0])
+	busy.Busy = true
+	r.Finish(requests[0], busy)
+	_, requests = r.sendEach(q, 3)
+	require.Equal(t, 1, slices.Index(requests, nil))
+	for range 6 {
+		r.add(q, 100<<10, 0)
+	}
+	require.Equal(t, 2, len(r.allNext()))
+}
+
+func TestASlowLinkGetsOneCommit(t *testing.T) {
 	r := newRig(t)
 	q := r.orderedFolder(1)
 	_, requests := r.sendEach(q, 1)

@@ -17,6 +17,7 @@ import (
 )
 
 // slowCommit is when a folder goes back to one commit out. More would only queue, ahead of other folders' saves.
+// The servers' own time does not count, since slow ones need more commits out and not fewer.
 const slowCommit = time.Second
 
 // Gateway is what sending needs of a link.Client.
@@ -90,7 +91,7 @@ func (s *Sender) sendCommits(run *session, source Source) {
 					return unlessDeferred(source, request.Folder, err)
 				})
 			}
-			if reply != nil && time.Since(began) > slowCommit {
+			if reply != nil && time.Since(began)-time.Duration(reply.ServedNs) > slowCommit {
 				reply.Ordered = false
 			}
 			source.FinishCommit(request, reply)

@@ -20,9 +20,12 @@ func Network(roundTrip time.Duration, counter *Counter) func(context.Context, st
 		if err != nil || roundTrip <= 0 {
 			return conn, err
 		}
-		return &farConn{Conn: conn, delay: roundTrip}, nil
+		return Delay(conn, roundTrip), nil
 	}
 }
+
+// Delay holds back all that is written to conn.
+func Delay(conn net.Conn, by time.Duration) net.Conn { return &farConn{Conn: conn, delay: by} }
 
 type farConn struct {
 	net.Conn

@@ -1,0 +1,63 @@
+package gateway_test
+
+import (
+	"fmt"
+	"net"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"vouch/internal/gateway"
+	"vouch/internal/rpc/rpctest"
+	"vouch/internal/sim/fleet/distance"
+	"vouch/internal/wire"
+)
+
+const (
+	// One device of the peak's busiest folder makes so many saves a second, of about this size.
+	arrivalRate, arrivalSize = 147, 48 << 10
+	deviceRoundTrip          = 20 * time.Millisecond
+)
+
+// joinFar is join at a distance.
+func (c *cluster) joinFar(name string, permission wire.Permission, gateway int) *device {
+	return c.joinOver(name, permission, gateway, func(conn net.Conn) net.Conn { return distance.Delay(conn, deviceRoundTrip) })
+}
+
+// drain returns how many times faster than they arrived a backlog is committed, once the windows have opened.
+func (d *device) drain(saves int) float64 {
+	q := d.startQueue()
+	for range saves {
+		q.edits(arrivalSize, 1)
+	}
+	committed := func() int { return d.cluster.gateways[0].count("ops_total") }
+	d.cluster.eventually(func() bool { return committed() >= saves*2/5 })
+	began, left := time.Now(), saves-committed()
+	d.cluster.eventually(func() bool { return committed() == saves })
+	return float64(left) / time.Since(began).Seconds() / arrivalRate
+}
+
+// With members the folder's commits also wait in line, for room in the window of deliveries.
+func TestABacklogDrainsFastThoughItsShardIsSlow(t *testing.T) {
+	for _, members := range []int{0, 8} {
+		t.Run(fmt.Sprint(members, " members"), func(t *testing.T) {
+			rpctest.Simulate(t, func(t *testing.T) {
+				c := startGateways(t, 1, gateway.Limits{})
+				writer := c.joinFar("writer", wire.Permission_WRITE, 0)
+				for i := range members {
+					c.joinFar(fmt.Sprint("member", i), wire.Permission_READ, 0)
+				}
+				c.gateways[0].upstream.stall(func(address string) bool {
+					if c.hasRole("meta")(address) {
+						time.Sleep(50 * time.Millisecond)
+					}
+					return false
+				})
+				times := writer.drain(2500)
+				t.Log(times)
+				require.Greater(t, times, 4.0)
+			})
+		})
+	}
+}
