@@ -19,8 +19,7 @@ func (s *Server) announce(incoming *wire.Incoming) {
 }
 
 func (s *Server) relayed(message *wire.Relay) {
-	s.keepInline(message.Folder, message.Blocks)
-	if message.Incoming == nil {
+	if s.expect(message); message.Incoming == nil {
 		return
 	}
 	frame, err := wire.DeviceIncoming.Encode(message.Incoming)

@@ -61,3 +61,33 @@ func TestABacklogDrainsFastThoughItsShardIsSlow(t *testing.T) {
 		})
 	}
 }
+
+// slowPath adds so much to each read and write between the first two gateways, as a starved one does.
+func (c *cluster) slowPath(by time.Duration) {
+	c.gateways[0].upstream.stall(func(address string) bool {
+		if address == c.gateways[1].address {
+			time.Sleep(by)
+		}
+		return false
+	})
+}
+
+func TestACommitWaitsForNoSlowGatewayAndItsContentIsNotReadAgain(t *testing.T) {
+	rpctest.Simulate(t, func(t *testing.T) {
+		const saves, slow = 5, 150 * time.Millisecond
+		c := startCluster(t, gateway.Limits{})
+		author, reader := c.join("author", wire.Permission_WRITE, 0), c.join("reader", wire.Permission_READ, 1)
+		author.save(random(10))
+		reader.hears(1)
+		c.slowPath(slow)
+		for i := range saves {
+			began, data := time.Now(), random(1000)
+			author.save(data)
+			revision := reader.hears(i + 2)[i+1]
+			require.Less(t, time.Since(began), slow)
+			require.Equal(t, data, reader.download(revision))
+			require.Less(t, time.Since(began), 4*slow)
+		}
+		require.Zero(t, c.gateways[1].count("block_reads_total"))
+	})
+}

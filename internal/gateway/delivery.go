@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"vouch/internal/gateway/admission"
 	"vouch/internal/gateway/window"
 	"vouch/internal/wire"
 )
@@ -22,7 +23,12 @@ func deliveryBytes(ops int, e evidence, lengths map[wire.Hash]int) int {
 }
 
 func (sh *shard) demand(folder uint64, ops, bytesEach int, follows bool) window.Work {
-	return window.Work{Bytes: sh.server.countMembers(folder) * bytesEach, Shard: sh.commits, Ops: ops, Follows: follows}
+	members := sh.server.countMembers(folder)
+	work := window.Work{Bytes: members * bytesEach, Shard: sh.commits, Ops: ops, Follows: follows}
+	for _, to := range sh.server.relay.routes(folder, members) {
+		work.Relays = append(work.Relays, admission.Relay{To: to.allowance, Bytes: to.members * bytesEach})
+	}
+	return work
 }
 
 func (s *Server) countMembers(folder uint64) int {

@@ -64,7 +64,6 @@ func (f *feed) publish(revisions []*wire.Revision) bool {
 	}
 
 	delivered := f.fanOut(update, s.cache.takeInline(f.folder, revisions)) * len(revisions)
-	s.relay.published(revisions)
 	s.stopwatch.consider(f, revisions)
 	s.metrics.delivered(delivered, s.cfg.Clock().Sub(time.Unix(0, revisions[0].TimeNs)))
 	return true

@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"vouch/internal/clock"
+	"vouch/internal/gateway/admission"
+	"vouch/internal/gateway/awaited"
 	"vouch/internal/identity"
 	"vouch/internal/rpc"
 	"vouch/internal/wire"
@@ -16,15 +18,15 @@ import (
 const (
 	// interestPause lets a crowd of arriving devices share the messages to each other gateway.
 	interestPause = 20 * time.Millisecond
-	// peerKeepAlive makes commits give up on a silent gateway after 1.2 to 1.6 s.
+	// peerKeepAlive has a silent gateway passed over after 1.2 to 1.6 s.
 	peerKeepAlive = 400 * time.Millisecond
 )
 
 // relay knows which gateways have subscribers for each folder.
 type relay struct {
-	server   *Server
-	mux      rpc.Mux
-	reserved sync.Map // A place in the window of deliveries for each commit on another gateway, by its first op.
+	server *Server
+	mux    rpc.Mux
+	coming awaited.Set[blockKey] // Content that is still on its way from another gateway.
 
 	mu        sync.RWMutex
 	peers     map[string]*peer    // By address.
@@ -62,7 +64,7 @@ func (r *relay) setPeers(addresses []string) {
 		if r.peers[address] == nil {
 			ctx, stop := context.WithCancel(r.server.life)
 			dialer := r.server.cfg.Dialer
-			dialer.KeepAlive, dialer.OnSilence = peerKeepAlive, giveUpCalls
+			dialer.KeepAlive, dialer.OnSilence = peerKeepAlive, (*rpc.Conn).GiveUpCalls
 			p := &peer{client: dialer.Client(address, identity.Gateway, &r.mux), stop: stop}
 			r.peers[address] = p
 			r.server.workers.Go(func() { r.listenTo(ctx, p) })
@@ -88,7 +90,7 @@ func (r *relay) listenTo(ctx context.Context, p *peer) {
 			continue
 		}
 		r.mu.Lock()
-		p.conn, r.reached[conn.Peer().Name] = conn, newReach(conn)
+		p.conn, r.reached[conn.Peer().Name] = conn, &reach{conn: conn, allowance: admission.NewPeer()}
 		p.tell(&wire.Interest{Added: slices.Collect(maps.Keys(r.ours))})
 		r.mu.Unlock()
 		select {
@@ -170,6 +172,9 @@ func (r *relay) noteInterest(conn *rpc.Conn, interest *wire.Interest) {
 }
 
 func (r *relay) forget(conn *rpc.Conn, folder uint64) {
+	if to := r.reached[conn.Peer().Name]; to != nil {
+		to.members.Delete(folder)
+	}
 	if r.listeners[folder] = without(r.listeners[folder], conn); len(r.listeners[folder]) == 0 {
 		delete(r.listeners, folder)
 	}

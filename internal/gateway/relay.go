@@ -8,196 +8,198 @@ import (
 	"time"
 
 	"vouch/internal/blockcodec"
+	"vouch/internal/gateway/admission"
 	"vouch/internal/gateway/window"
 	"vouch/internal/rpc"
 	"vouch/internal/wire"
 )
 
-// sharedHold is how long a commit keeps room on one gateway while it may be waiting for room on another.
-// Two commits can each hold what the other needs, so it is little more than a proposal takes.
-const sharedHold = 100 * time.Millisecond
-
-// carryPatience is many times what a healthy path takes over all that its window lets in.
-const carryPatience = 3 * time.Second
+const (
+	// carryPatience is many times what a healthy path takes over all that its allowance lets in.
+	carryPatience = 3 * time.Second
+	// comingPatience is how long fetches wait for content that a commit has overtaken, before the block servers are asked.
+	comingPatience = 2 * time.Second
+	// spareBacklog is how much may be queued for another gateway, for content that has taken no allowance to follow it.
+	spareBacklog = 2 << 20
+)
 
 // reach is a connection that carries content to another gateway, at that one's pace.
 type reach struct {
-	conn    *rpc.Conn
-	sending *window.Window[uint64] // By folder.
-	late    atomic.Int32           // Content that has been on its way for over carryPatience. Nothing follows it.
-
-	mu     sync.Mutex
-	heard  context.Context // Ends when the gateway falls silent, or its content is late.
-	giveUp context.CancelFunc
+	conn      *rpc.Conn
+	allowance *admission.Peer
+	late      atomic.Int32 // Content that has been on its way for over carryPatience. Nothing follows it.
+	members   sync.Map     // How many subscribers it last had, by folder.
 }
 
-func newReach(conn *rpc.Conn) *reach {
-	r := &reach{conn: conn, sending: window.New[uint64](relayFloor, relaySpan)}
-	r.heard, r.giveUp = context.WithCancel(conn.Context())
-	conn.Session.Store(r)
-	return r
+// route leads to one gateway's subscribers of a folder.
+type route struct {
+	*reach
+	listener *rpc.Conn // The one that it dialled, on which a word waits behind no content.
+	members  int
 }
 
-func giveUpCalls(conn *rpc.Conn) {
-	if r, ok := conn.Session.Load().(*reach); ok {
-		r.passOver()
-	}
-}
-
-// passOver lets go all the commits that are waiting for the gateway.
-func (r *reach) passOver() {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	r.giveUp()
-	r.heard, r.giveUp = context.WithCancel(r.conn.Context())
-}
-
-// listening returns the way to each other gateway that has subscribers for a folder, and is neither silent nor late.
-func (r *relay) listening(folder uint64) (reaches []*reach) {
+// routes leaves out gateways that are silent or late. One that has yet to tell its subscribers is taken to have as many as this one.
+func (r *relay) routes(folder uint64, ours int) (routes []route) {
 	r.mu.RLock()
 	defer r.mu.RUnlock()
 	for _, conn := range r.listeners[folder] {
-		if to := r.reached[conn.Peer().Name]; to != nil && !to.conn.Silent() && to.late.Load() == 0 && !slices.Contains(reaches, to) {
-			reaches = append(reaches, to)
+		to := r.reached[conn.Peer().Name]
+		if to == nil || to.conn.Silent() || to.late.Load() > 0 || slices.ContainsFunc(routes, func(r route) bool { return r.reach == to }) {
+			continue
 		}
+		members := max(ours, 1)
+		if told, known := to.members.Load(folder); known {
+			members = told.(int)
+		}
+		routes = append(routes, route{to, conn, members})
 	}
-	return reaches
+	return routes
 }
 
-// relaying gives every gateway with subscribers a request's small blocks, and has it reserve room for the commit.
-// Content then never comes after its update, so it crosses each link once.
+// relaying gives every gateway with subscribers a commit's small blocks, and owes each the room for their delivery.
+// The commit waits for none of them. If it may overtake its content they are told so, and that still crosses each link once.
 // A gateway that fails, or whose path is slow, is passed over: its devices fetch from the block servers.
 type relaying struct {
 	server  *Server
+	place   *window.Place[stream]
 	request *wire.Carry
-	follows bool // An earlier commit of its series may still be waiting for room.
+	started bool
 
-	started  bool
-	carrying sync.WaitGroup
-	gaveUp   atomic.Bool
+	mu        sync.Mutex
+	underWay  []*rpc.Conn // The listeners of those that have yet to get the content.
+	overtakes bool        // They have been told that it is coming.
 }
 
 // start needs all the blocks to have been checked, apart from the missing ones. With any of those, no commit follows.
-func (r *relaying) start(ctx context.Context, missing []wire.Hash) {
+func (r *relaying) start(missing []wire.Hash) {
 	if r.started {
 		return
 	}
 	r.started = true
-	reaches, request := r.server.relay.listening(r.request.Folder), r.request
-	if len(reaches) == 0 {
+	s, request := r.server, r.request
+	routes := s.relay.routes(request.Folder, s.countMembers(request.Folder))
+	if len(routes) == 0 {
 		return
 	}
-	request.Blocks = slices.DeleteFunc(slices.Clone(request.Blocks), func(block *wire.Block) bool {
-		return len(block.Data) > wire.MaxInlineBlockBytes || slices.Contains(missing, wire.Hash(block.Hash))
-	})
-	if len(missing) > 0 {
+	if request.Blocks = relayable(request.Blocks, missing); len(missing) > 0 {
 		request.BytesEach = 0
 	}
 	if len(request.Blocks) == 0 && request.BytesEach == 0 {
 		return
 	}
-	request.Last = len(reaches) == 1 && !r.follows
-	for _, to := range reaches {
-		r.carrying.Go(func() {
-			began := time.Now()
-			patience, cancel := context.WithTimeout(ctx, longestWait)
-			defer cancel()
-			if to.carry(patience, request, r.server.load.deliveries); patience.Err() != nil {
-				r.gaveUp.Store(true)
-			}
-			r.server.metrics.waited("relay", time.Since(began))
-		})
+	for _, to := range routes {
+		r.underWay = append(r.underWay, to.listener)
+	}
+	for _, to := range routes {
+		r.carry(to)
 	}
 }
 
-// finish starts, unless that has been done, and returns once every gateway has answered.
-func (r *relaying) finish(ctx context.Context, missing []wire.Hash) error {
-	r.start(ctx, missing)
-	if r.carrying.Wait(); r.gaveUp.Load() && ctx.Err() == nil {
-		return r.server.refuse("line", "another gateway has had no room for the folder's commits for %v", longestWait)
-	}
-	return ctx.Err()
+func relayable(blocks []*wire.Block, missing []wire.Hash) []*wire.Block {
+	return slices.DeleteFunc(slices.Clone(blocks), func(block *wire.Block) bool {
+		return len(block.Data) > wire.MaxInlineBlockBytes || slices.Contains(missing, wire.Hash(block.Hash))
+	})
 }
 
-func (r *reach) carry(ctx context.Context, request *wire.Carry, own *window.Window[stream]) {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	r.mu.Lock()
-	defer context.AfterFunc(r.heard, cancel)()
-	r.mu.Unlock()
-	bytes := wire.DataBytes(request.Blocks...)
-	place, err := r.sending.Take(ctx, request.Folder, window.Work{Bytes: bytes})
-	if err != nil {
-		return
+// carry asks a second time only if there is no room yet, which tells a long line there from a slow path.
+func (r *relaying) carry(to route) {
+	request, metrics, began := r.request, r.server.metrics, time.Now()
+	settle := r.place.Owe(admission.Relay{To: to.allowance, Bytes: max(to.members*int(request.BytesEach), wire.DataBytes(request.Blocks...))})
+	answered := func(_ *wire.CarryReply, err error) {
+		settle(err == nil)
+		metrics.waited("relay", time.Since(began))
 	}
-	full := make(chan bool, 1)
 	patience := time.AfterFunc(carryPatience, func() {
-		r.late.Add(1)
-		r.passOver()
+		to.late.Add(1)
+		settle(false)
 	})
-	// The call outlives a commit that gives up on it, since its bytes are in the path either way.
-	wire.GatewayCarry.Start(r.conn, request, func(reply *wire.CarryReply, _ error) {
-		if !patience.Stop() {
-			r.late.Add(-1)
+	wire.GatewayCarry.Start(to.conn, request, func(reply *wire.CarryReply, err error) {
+		if r.arrived(to.listener); !patience.Stop() {
+			to.late.Add(-1)
 		}
-		place.Deliver(bytes)
-		full <- reply.GetFull()
+		if members := int(reply.GetMembers()); members > 0 && members != to.members {
+			to.reach.members.Store(request.Folder, members)
+		}
+		if reply.GetFull() {
+			wire.GatewayCarry.Start(to.conn, &wire.Carry{Folder: request.Folder, BytesEach: request.BytesEach, Wait: true}, answered)
+		} else {
+			answered(reply, err)
+		}
 	})
-	select {
-	case isFull := <-full:
-		if isFull {
-			defer own.Pause(stream{folder: request.Folder})() // The folder's later commits stay on their devices.
-			_, _ = wire.GatewayCarry.Do(ctx, r.conn, &wire.Carry{Folder: request.Folder, BytesEach: request.BytesEach, Op: request.Op, Last: request.Last, Wait: true})
+}
+
+// overtake comes before the commit is proposed.
+func (r *relaying) overtake() {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if !r.overtakes && len(r.request.Blocks) > 0 {
+		r.overtakes = true
+		for _, listener := range r.underWay {
+			r.tell(listener, false)
 		}
-	case <-ctx.Done():
 	}
 }
 
-// carry takes in another gateway's content, and reserves room for its delivery.
-func (s *Server) carry(ctx context.Context, _ *rpc.Conn, request *wire.Carry) (*wire.CarryReply, error) {
+func (r *relaying) arrived(listener *rpc.Conn) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.underWay = without(r.underWay, listener); r.overtakes {
+		r.tell(listener, true)
+	}
+}
+
+// tell may fail: the content is then read once more, or awaited for comingPatience.
+func (r *relaying) tell(listener *rpc.Conn, ended bool) {
+	_ = wire.GatewayRelay.Send(listener, &wire.Relay{Folder: r.request.Folder, Coming: wire.JoinHashes(hashesOf(r.request.Blocks)), Ended: ended})
+}
+
+// relayPut passes on small blocks that were put ahead of their commit, wherever nothing waits behind them.
+func (s *Server) relayPut(folder uint64, blocks []*wire.Block) {
+	request := &wire.Carry{Folder: folder, Blocks: relayable(blocks, nil)}
+	for _, to := range s.relay.routes(folder, 0) {
+		if len(request.Blocks) > 0 && to.conn.Backlog() < spareBacklog {
+			wire.GatewayCarry.Start(to.conn, request, func(*wire.CarryReply, error) {})
+		}
+	}
+}
+
+// carry takes in another gateway's content, and answers once there is room for its delivery, or that there is none yet.
+func (s *Server) carry(ctx context.Context, _ *rpc.Conn, request *wire.Carry) (_ *wire.CarryReply, err error) {
 	s.keepInline(request.Folder, request.Blocks)
+	members := s.countMembers(request.Folder)
+	reply := &wire.CarryReply{Members: uint32(members)}
 	if request.BytesEach == 0 {
-		return &wire.CarryReply{}, nil
+		return reply, nil
 	}
-	from := stream{folder: request.Folder}
-	work := window.Work{Bytes: s.countMembers(request.Folder) * int(request.BytesEach)}
+	from, work := stream{folder: request.Folder}, window.Work{Bytes: members * int(request.BytesEach)}
 	place := s.load.deliveries.TryTake(from, work)
-	switch {
-	case place != nil:
+	if place != nil {
 		s.sendAhead(request.Folder, request.Blocks, nil)
-	case !request.Wait:
-		return &wire.CarryReply{Full: true}, nil
-	default:
-		var err error
-		if place, err = s.load.deliveries.Take(ctx, from, work); err != nil {
-			return nil, err
-		}
+	} else if reply.Full = !request.Wait; reply.Full {
+		return reply, nil
+	} else if place, err = s.load.deliveries.Take(ctx, from, work); err != nil {
+		return nil, err
 	}
-	op, hold := string(request.Op), sharedHold
-	if request.Last {
-		hold = deliverySpan
-	}
-	s.relay.reserved.Store(op, place)
-	time.AfterFunc(hold, func() { // The commit may have failed.
-		s.relay.reserved.CompareAndDelete(op, place)
-		place.Leave()
-	})
-	return &wire.CarryReply{}, nil
-}
-
-// published ends the reservations for other gateways' commits, whose updates now count instead.
-func (r *relay) published(revisions []*wire.Revision) {
-	for _, revision := range revisions {
-		if place, ok := r.reserved.LoadAndDelete(string(revision.Id)); ok {
-			place.(*window.Place[stream]).Leave()
-		}
-	}
+	place.Expire(admission.RelayHold)
+	return reply, nil
 }
 
 func (s *Server) keepInline(folder uint64, blocks []*wire.Block) {
 	for _, block := range blocks {
 		if blockcodec.Check(block) == nil {
 			s.cache.addInline(folder, block)
+			s.relay.coming.End(blockKey{folder: folder, hash: wire.Hash(block.Hash)})
+		}
+	}
+}
+
+// expect hears which content another gateway's commit may overtake.
+func (s *Server) expect(message *wire.Relay) {
+	for _, hash := range wire.SplitHashes(message.Coming) {
+		if key := (blockKey{folder: message.Folder, hash: hash}); message.Ended {
+			s.relay.coming.End(key)
+		} else if s.cache.get(key) == nil {
+			s.relay.coming.Expect(key, comingPatience)
 		}
 	}
 }

@@ -80,10 +80,7 @@ func (s *Server) put(ctx context.Context, c *session, request *wire.PutBlockRequ
 	if len(baseless) > 0 {
 		return nil, rpc.Errorf(rpc.NotFound, "the base of the patch for block %s is gone: send it whole", baseless[0])
 	}
-	ahead := relaying{server: s, request: &wire.Carry{Folder: folder, Blocks: request.Blocks}}
-	if err := ahead.finish(ctx, nil); err != nil {
-		return nil, err
-	}
+	s.relayPut(folder, request.Blocks)
 	hashes := hashesOf(request.Blocks)
 	s.cache.giveReceipts(folder, c.device, hashes)
 	// A small file goes inline with its update, so fetching it early would send it twice.

@@ -1522,8 +1522,6 @@ type Carry struct {
 	Blocks        []*Block               `protobuf:"bytes,2,rep,name=blocks,proto3" json:"blocks,omitempty"`
 	BytesEach     uint32                 `protobuf:"varint,3,opt,name=bytes_each,json=bytesEach,proto3" json:"bytes_each,omitempty"` // The room that each subscriber there will take.
 	Wait          bool                   `protobuf:"varint,4,opt,name=wait,proto3" json:"wait,omitempty"`                            // For that room.
-	Op            []byte                 `protobuf:"bytes,5,opt,name=op,proto3" json:"op,omitempty"`
-	Last          bool                   `protobuf:"varint,6,opt,name=last,proto3" json:"last,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1582,20 +1580,6 @@ func (x *Carry) GetBytesEach() uint32 {
 func (x *Carry) GetWait() bool {
 	if x != nil {
 		return x.Wait
-	}
-	return false
-}
-
-func (x *Carry) GetOp() []byte {
-	if x != nil {
-		return x.Op
-	}
-	return nil
-}
-
-func (x *Carry) GetLast() bool {
-	if x != nil {
-		return x.Last
 	}
 	return false
 }
@@ -2593,15 +2577,13 @@ const file_gateway_proto_rawDesc = "" +
 	"\x06blocks\x18\x02 \x03(\v2\f.vouch.BlockR\x06blocks\x12+\n" +
 	"\bincoming\x18\x03 \x01(\v2\x0f.vouch.IncomingR\bincoming\x12\x16\n" +
 	"\x06coming\x18( \x01(\fR\x06coming\x12\x14\n" +
-	"\x05ended\x18) \x01(\bR\x05ended\"\x9c\x01\n" +
+	"\x05ended\x18) \x01(\bR\x05ended\"\x84\x01\n" +
 	"\x05Carry\x12\x16\n" +
 	"\x06folder\x18\x01 \x01(\x04R\x06folder\x12$\n" +
 	"\x06blocks\x18\x02 \x03(\v2\f.vouch.BlockR\x06blocks\x12\x1d\n" +
 	"\n" +
 	"bytes_each\x18\x03 \x01(\rR\tbytesEach\x12\x12\n" +
-	"\x04wait\x18\x04 \x01(\bR\x04wait\x12\x0e\n" +
-	"\x02op\x18\x05 \x01(\fR\x02op\x12\x12\n" +
-	"\x04last\x18\x06 \x01(\bR\x04last\":\n" +
+	"\x04wait\x18\x04 \x01(\bR\x04waitJ\x04\b\x05\x10\x06J\x04\b\x06\x10\a\":\n" +
 	"\n" +
 	"CarryReply\x12\x12\n" +
 	"\x04full\x18\x01 \x01(\bR\x04full\x12\x18\n" +

@@ -20,7 +20,7 @@ func TestAMessageInPartsDecodesAsItselfAndSharesItsData(t *testing.T) {
 		&PutBlockRequest{Folder: 1, Blocks: blocks, Upload: 2, Index: 3},
 		&Update{Folder: 1, Revisions: []*Revision{{Seq: 2}}, Blocks: blocks, After: &Cursor{Seq: 1}, More: true},
 		&Relay{Folder: 1, Blocks: blocks},
-		&Carry{Folder: 1, Blocks: blocks, BytesEach: 2, Wait: true, Op: []byte("o")},
+		&Carry{Folder: 1, Blocks: blocks, BytesEach: 2, Wait: true},
 	} {
 		parts, decoded := message.(rpc.Parted).Parts(), message.ProtoReflect().New().Interface()
 		require.NoError(t, proto.Unmarshal(slices.Concat(parts...), decoded))

@@ -29,17 +29,21 @@ type fleet struct {
 	shards   [shards]queue
 	// mostSeen, if set, is the most that a gateway learns of a commit's wait for its processors.
 	mostSeen time.Duration
+	oneWay   bool          // Authors and members are on different gateways, so only the relay can hold a folder back.
+	slow     time.Duration // What the first gateway adds to each relay that it takes in.
 
 	committed [folders]int
+	acks      []time.Duration // From each save.
 	lateness  []time.Duration // From each acknowledgment to each member.
 	quiet     []time.Duration // From each save in a folder that is not flooded, after the first two seconds.
 }
 
 type gateway struct {
-	line            Line[int]
-	shards          [shards]*Shard
-	processor, link queue
-	devices         [60]struct {
+	line                   Line[int]
+	shards                 [shards]*Shard
+	peers                  [gateways]*Peer
+	processor, link, inlet queue // The last takes in relays.
+	devices                [60]struct {
 		Receiver
 		queue
 	}
@@ -90,6 +94,10 @@ func newFleet(limit string) *fleet {
 		for s := range g.shards {
 			g.shards[s], f.shards[s] = NewShard(), each("shards", shards, 1)
 		}
+		g.inlet = each("relays", gateways, 1)
+		for p := range g.peers {
+			g.peers[p] = NewPeer()
+		}
 		for d := range g.devices {
 			g.devices[d].queue = each("devices", gateways*len(g.devices), 12)
 		}
@@ -97,41 +105,66 @@ func newFleet(limit string) *fleet {
 	return f
 }
 
-// save takes a commit through its own gateway's line, the other's, and the shard.
+// save takes a commit through its own gateway's line and the shard, and beside that its relay through the other's line.
 func (f *fleet) save(folder, side int, isQuiet bool) {
-	began, homes := f.now, []*gateway{&f.gateways[folder%gateways], &f.gateways[(folder+1)%gateways]}
-	own, other, shard := homes[side], homes[1-side], folder/gateways%shards
-	here, there := &Ticket{Work: Work{Bytes: 6 * saveBytes, Shard: own.shards[shard], Ops: 1}}, &Ticket{Work: Work{Bytes: 6 * saveBytes}}
-	var stored time.Duration
+	a, b := folder%gateways, (folder+1+folder/gateways%(gateways-1))%gateways
+	if f.oneWay {
+		a, b = a|1, b&^1
+	} else if side == 1 {
+		a, b = b, a
+	}
+	began, own, other, shard := f.now, &f.gateways[a], &f.gateways[b], folder/gateways%shards
+	relay := Relay{own.peers[b], 6 * saveBytes}
+	here, there := &Ticket{Work: Work{Bytes: 6 * saveBytes, Shard: own.shards[shard], Ops: 1, Relays: []Relay{relay}}}, &Ticket{Work: Work{Bytes: relay.Bytes}}
+	if f.oneWay {
+		here.Bytes = 1
+	}
+	var acknowledged time.Time
+	awaited := 2 // The content, and the update.
+	arrive := func() {
+		if awaited--; awaited == 0 {
+			f.deliver(other, folder, began, acknowledged, isQuiet)
+		}
+	}
+	carry := func() {
+		debt, delay := own.line.Owe(f.now, here, relay), time.Duration(0)
+		if b == 0 {
+			delay = f.slow
+		}
+		f.after(delay, func() {
+			f.serve(&other.inlet, func() {
+				there.OnTurn = func() {
+					f.after(0, func() { own.line.Settle(f.now, debt, true) })
+					f.after(RelayHold, func() { other.line.Leave(f.now, there) })
+				}
+				other.line.Join(f.now, folder, there)
+				arrive()
+			})
+		})
+	}
 	here.OnTurn = func() {
 		f.after(roundTrip, func() {
 			arrived := f.now
 			f.serve(&own.processor, func() {
-				stored = min(f.now.Sub(arrived), cmp.Or(f.mostSeen, time.Hour))
-				own.line.Pause(f.now, folder)
-				if other.line.Join(f.now, folder, there); !there.Holds() {
-					f.after(100*time.Millisecond, func() { own.line.Leave(f.now, here) })
-				}
+				stored, proposed := min(f.now.Sub(arrived), cmp.Or(f.mostSeen, time.Hour)), f.now
+				carry()
+				f.serve(&f.shards[shard], func() {
+					f.committed[folder]++
+					if acknowledged, f.acks = f.now, append(f.acks, f.now.Sub(began)); !f.oneWay {
+						f.deliver(own, folder, began, acknowledged, isQuiet)
+					}
+					own.line.Commit(f.now, here, stored+f.now.Sub(proposed))
+					arrive()
+				})
 			})
-		})
-	}
-	there.OnTurn = func() {
-		proposed := f.now
-		f.after(0, func() { own.line.Resume(f.now, folder) })
-		f.serve(&f.shards[shard], func() {
-			f.committed[folder]++
-			f.deliver(own, folder, began, isQuiet)
-			f.deliver(other, folder, began, isQuiet)
-			own.line.Commit(f.now, here, stored+f.now.Sub(proposed))
-			other.line.Leave(f.now, there)
 		})
 	}
 	own.line.Join(f.now, folder, here)
 }
 
-func (f *fleet) deliver(g *gateway, folder int, began time.Time, isQuiet bool) {
+func (f *fleet) deliver(g *gateway, folder int, began, acknowledged time.Time, isQuiet bool) {
 	for member := range 6 {
-		acknowledged, device := f.now, &g.devices[(folder/gateways*6+member)%len(g.devices)]
+		device := &g.devices[(folder/gateways*6+member)%len(g.devices)]
 		sent := g.line.Send(f.now, folder, &device.Receiver, Work{Bytes: saveBytes}, 4*time.Second)
 		f.serve(&g.link, func() {
 			f.serve(&device.queue, func() {
@@ -155,7 +188,9 @@ func (f *fleet) play(seconds, flooded int) {
 		f.after(time.Duration(random.ExpFloat64()*float64(time.Second)/float64(rate)), func() { offer(rate, among) })
 	}
 	offer(capacity/4, folders)
-	offer(10*capacity, flooded)
+	if flooded > 0 {
+		offer(10*capacity, flooded)
+	}
 	f.runUntil(end)
 }
 
@@ -199,6 +234,25 @@ func TestAFloodInAFewFoldersDelaysNoOthers(t *testing.T) {
 			require.Greater(t, len(f.quiet), 12*3*capacity/4*9/10)
 			require.Less(t, p99(f.quiet), 300*time.Millisecond)
 		})
+	}
+}
+
+func TestAGatewayThatIsOnlySlowDelaysNoAcknowledgment(t *testing.T) {
+	f := newFleet("")
+	f.slow = 300 * time.Millisecond
+	f.play(5, 0)
+	require.Less(t, p99(f.acks), 2*roundTrip)
+}
+
+func TestAFullGatewayHoldsBackCommitsElsewhere(t *testing.T) {
+	const seconds = 10
+	for _, flooded := range []int{folders, gateways} {
+		f := newFleet("links")
+		f.oneWay = true
+		f.play(seconds, flooded)
+		require.Greater(t, len(f.acks), capacity*seconds*9/10)
+		require.Less(t, p99(f.lateness), 500*time.Millisecond)
+		require.Less(t, p99(append(f.quiet, 0)), 300*time.Millisecond)
 	}
 }
 

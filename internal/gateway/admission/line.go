@@ -36,8 +36,9 @@ const (
 type Work struct {
 	Bytes int
 	Rank  Rank
-	// A commit that this gateway will propose needs room in its shard too.
+	// A commit that this gateway will propose needs room in its shard too, and with each peer that it is relayed to.
 	Shard   *Shard
+	Relays  []Relay
 	Ops     int
 	Follows bool // It is not the first of its series.
 }
@@ -55,6 +56,7 @@ type Line[K comparable] struct {
 	waiting          list.List // Every ticket that does, oldest first.
 	ranks            [ownCommit]rota
 	shards           []*Shard // Each has a rota of its own.
+	peers            []*Peer  // Those that commits wait for.
 	epoch, swept     time.Time
 	receivers
 	sufferers sufferers
@@ -66,7 +68,6 @@ type share struct {
 	waiting int
 	number  uint64 // Of its arrival in the line.
 	last    Rank   // The kind that had the last turn.
-	paused  int
 	taken   clock.Recent
 	// lightAt orders shares by what they have taken without reading a clock: it is when that will have faded to one byte.
 	lightAt  time.Duration
@@ -83,6 +84,7 @@ type Ticket struct {
 	since           time.Time     // When it began to wait, or to hold.
 	inQueue, inLine *list.Element // Nil unless it waits.
 	holds           bool
+	debts           []*Debt // For its relays, while it holds.
 }
 
 // Holds reports whether it has been let in, and has not left.
@@ -114,25 +116,14 @@ func (l *Line[K]) Leave(now time.Time, t *Ticket) {
 	switch {
 	case t.holds:
 		l.count(t, -1)
+		for _, d := range t.debts {
+			d.cancel()
+		}
 	case t.inLine != nil:
 		l.dequeue(t)
 	default:
 		return
 	}
-	l.letIn(now)
-}
-
-// Pause keeps back a key's commits until Resume, since an earlier one is waiting for room on another gateway.
-// That gateway's own are still let in, or each could wait for the other.
-func (l *Line[K]) Pause(now time.Time, key K) { l.pause(now, key, 1) }
-
-// Resume undoes one Pause.
-func (l *Line[K]) Resume(now time.Time, key K) { l.pause(now, key, -1) }
-
-func (l *Line[K]) pause(now time.Time, key K, by int) {
-	s := l.share(now, key)
-	s.paused += by
-	l.sort(s)
 	l.letIn(now)
 }
 
@@ -192,6 +183,9 @@ func (l *Line[K]) letIn(now time.Time) {
 		s.lightAt = now.Sub(l.epoch) + time.Duration(math.Log(float64(s.taken.Sum(now)))*float64(memory))
 		l.dequeue(t)
 		l.count(t, 1)
+		for _, r := range t.Relays {
+			t.debts = append(t.debts, r.To.lend(now, s, r.Bytes))
+		}
 		if now.Sub(t.since) > busyAfter {
 			s.waitedAt = now
 		} else if t.kind() == ownCommit {
@@ -206,9 +200,24 @@ func (l *Line[K]) letIn(now time.Time) {
 // commitBytes stands for the work that any commit is, so that keys share the shards too.
 const commitBytes = 64 << 10
 
-// next returns the work of the key that has lately taken least, among those with promised work if there are any.
+// next returns work that all its limits have room for. A commit that meets a full one moves to that one's rota.
+func (l *Line[K]) next(now time.Time, size int) *Ticket {
+	for {
+		t := l.lightest(now, size)
+		if t == nil || t.Shard == nil {
+			return t
+		}
+		q, due := &t.share.queues[ownCommit], l.rotaOf(now, t)
+		if q.rota == due {
+			return t
+		}
+		q.enter(due)
+	}
+}
+
+// lightest returns the work of the key that has lately taken least, among those with promised work if there are any.
 // A quiet key therefore hardly waits, whatever it asks for, and busy ones get equal bytes.
-func (l *Line[K]) next(now time.Time, size int) (best *Ticket) {
+func (l *Line[K]) lightest(now time.Time, size int) (best *Ticket) {
 	fits := func(t *Ticket) bool { return t.share.held < size/mostHeld } // Few do not, or there would be no room.
 	if best = l.ranks[Promised].pick(0, nil, fits); best != nil {
 		return best
@@ -225,6 +234,10 @@ func (l *Line[K]) next(now time.Time, size int) (best *Ticket) {
 		case s.held < s.size(now)+s.limit.Floor && l.keys <= fewKeys:
 			best = s.waiting.pick(0, best, func(t *Ticket) bool { return t.share.held == 0 })
 		}
+	}
+	l.peers = slices.DeleteFunc(l.peers, func(p *Peer) bool { p.listed = len(p.waiting) > 0; return !p.listed })
+	for _, p := range l.peers {
+		best = l.pickForPeer(now, p, best, fits)
 	}
 	return best
 }
@@ -260,7 +273,7 @@ func (l *Line[K]) dequeue(t *Ticket) {
 func (l *Line[K]) sort(s *share) {
 	for kind := range ownCommit + 1 {
 		switch q := &s.queues[kind]; {
-		case q.tickets.Len() == 0, kind == ownCommit && s.paused > 0:
+		case q.tickets.Len() == 0:
 			q.enter(nil)
 		case kind != ownCommit:
 			q.enter(&l.ranks[kind])
@@ -283,7 +296,7 @@ func (l *Line[K]) share(now time.Time, key K) *share {
 	if now.Sub(l.swept) > memory {
 		l.swept = now
 		maps.DeleteFunc(l.shares, func(_ K, s *share) bool {
-			return s.held+s.waiting+s.paused == 0 && now.Sub(l.epoch) > s.lightAt
+			return s.held+s.waiting == 0 && now.Sub(l.epoch) > s.lightAt
 		})
 	}
 	s := &share{taken: clock.Recent{Span: memory}, last: ownCommit}

@@ -19,7 +19,7 @@ func (t *Ticket) kind() Rank {
 type waiters struct {
 	share   *share
 	tickets list.List
-	rota    *rota // Nil while it is empty, or paused.
+	rota    *rota // Nil while it is empty.
 	at      int
 }
 

@@ -39,6 +39,19 @@ func (p *Place[K]) Commit(queued time.Duration) {
 	p.leave(func(now time.Time) { p.window.line.Commit(now, p.ticket, queued) })
 }
 
+// Owe is as in admission.Line. settle may be repeated.
+func (p *Place[K]) Owe(relay admission.Relay) (settle func(hadRoom bool)) {
+	w := p.window
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	debt := w.line.Owe(time.Now(), p.ticket, relay)
+	return func(hadRoom bool) {
+		w.mu.Lock()
+		defer w.mu.Unlock()
+		w.line.Settle(time.Now(), debt, hadRoom)
+	}
+}
+
 func (p *Place[K]) leave(first func(now time.Time)) {
 	p.window.mu.Lock()
 	defer p.window.mu.Unlock()
