@@ -166,12 +166,18 @@ func (f *fleet) deliver(g *gateway, folder int, began, acknowledged time.Time, i
 	for member := range 6 {
 		device := &g.devices[(folder/gateways*6+member)%len(g.devices)]
 		sent := g.line.Send(f.now, folder, &device.Receiver, Work{Bytes: saveBytes}, 4*time.Second)
+		answered := false
+		f.after(g.line.Due(), func() {
+			if !answered {
+				g.line.Overdue(f.now, sent)
+			}
+		})
 		f.serve(&g.link, func() {
 			f.serve(&device.queue, func() {
 				if f.lateness = append(f.lateness, f.now.Sub(acknowledged)); isQuiet {
 					f.quiet = append(f.quiet, f.now.Sub(began))
 				}
-				f.after(roundTrip, func() { g.line.Arrive(f.now, sent, Unqueued(roundTrip, saveBytes)) })
+				f.after(roundTrip, func() { answered = true; g.line.Arrive(f.now, sent, Unqueued(roundTrip, saveBytes)) })
 			})
 		})
 	}

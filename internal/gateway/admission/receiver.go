@@ -36,6 +36,7 @@ type Sent struct {
 	to             *Receiver
 	whole, counted int // The bytes that steer the limit, and those that fill it.
 	leadBefore     int64
+	overdue        bool
 }
 
 // Send counts work that has left already. A receiver that has owed an answer for patience is silent.
@@ -59,14 +60,27 @@ func Unqueued(roundTrip time.Duration, bytes int) time.Duration {
 	return roundTrip + time.Duration(bytes)*100*time.Millisecond>>20
 }
 
+// Due is how long an answer may take and be prompt.
+func (l *Line[K]) Due() time.Duration { return l.Span / mostHeld }
+
+// Overdue hears that an answer is no longer prompt. If most others have been, that is its receiver's own slowness, and it leaves.
+func (l *Line[K]) Overdue(now time.Time, s *Sent) {
+	if !s.overdue {
+		s.overdue = true
+		l.lead--
+	}
+	if s.to.slow = l.lead > s.leadBefore; s.to.slow {
+		l.Leave(now, &s.Ticket)
+	}
+}
+
 // Arrive hears a receiver's answer, which could have taken as long as unqueued in any case.
 func (l *Line[K]) Arrive(now time.Time, s *Sent, unqueued time.Duration) {
 	to, took := s.to, now.Sub(s.since)
-	if to.owed, to.counted, to.heard, to.slow = to.owed-1, to.counted-s.counted, now, false; took <= l.Span/mostHeld {
+	if to.owed, to.counted, to.heard, to.slow = to.owed-1, to.counted-s.counted, now, false; took <= l.Due() {
 		l.lead++
 	} else {
-		l.lead--
-		to.slow = l.lead > s.leadBefore
+		l.Overdue(now, s)
 	}
 	l.Finish(now, s.counted)
 	if delay := took - unqueued; delay <= l.Target {
