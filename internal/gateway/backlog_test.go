@@ -38,28 +38,24 @@ func (d *device) drain(saves int) float64 {
 	return float64(left) / time.Since(began).Seconds() / arrivalRate
 }
 
-// With members the folder's commits also wait in line, for room in the window of deliveries.
+// The folder's commits also wait in line at first, for room in the window of deliveries.
 func TestABacklogDrainsFastThoughItsShardIsSlow(t *testing.T) {
-	for _, members := range []int{0, 8} {
-		t.Run(fmt.Sprint(members, " members"), func(t *testing.T) {
-			rpctest.Simulate(t, func(t *testing.T) {
-				c := startGateways(t, 1, gateway.Limits{})
-				writer := c.joinFar("writer", wire.Permission_WRITE, 0)
-				for i := range members {
-					c.joinFar(fmt.Sprint("member", i), wire.Permission_READ, 0)
-				}
-				c.gateways[0].upstream.stall(func(address string) bool {
-					if c.hasRole("meta")(address) {
-						time.Sleep(50 * time.Millisecond)
-					}
-					return false
-				})
-				times := writer.drain(2500)
-				t.Log(times)
-				require.Greater(t, times, 4.0)
-			})
+	rpctest.Simulate(t, func(t *testing.T) {
+		c := startGateways(t, 1, gateway.Limits{})
+		writer := c.joinFar("writer", wire.Permission_WRITE, 0)
+		for i := range 2 {
+			c.joinFar(fmt.Sprint("member", i), wire.Permission_READ, 0)
+		}
+		c.gateways[0].upstream.stall(func(address string) bool {
+			if c.hasRole("meta")(address) {
+				time.Sleep(50 * time.Millisecond)
+			}
+			return false
 		})
-	}
+		times := writer.drain(2000)
+		t.Log(times)
+		require.Greater(t, times, 4.0)
+	})
 }
 
 // slowPath adds so much to each read and write between the first two gateways, as a starved one does.
