@@ -37,10 +37,10 @@ func TestADeviceThatIsBehindGetsNewsWithoutContentAndSlowsNobody(t *testing.T) {
 	})
 }
 
-// crowd joins members to a gateway, and returns once each has heard of the first save.
-func (c *cluster) crowd(count, gateway int) (members []*device) {
+// crowd joins members to the second gateway, and returns once each has heard of the first save.
+func (c *cluster) crowd(count int) (members []*device) {
 	for i := range count {
-		members = append(members, c.join(fmt.Sprint("member", i), wire.Permission_READ, gateway))
+		members = append(members, c.join(fmt.Sprint("member", i), wire.Permission_READ, 1))
 		members[i].hears(1)
 	}
 	return members
@@ -52,7 +52,7 @@ func TestCommitsOnAnyGatewayWaitForAFullLinkAndOtherFoldersDoNot(t *testing.T) {
 		c := startCluster(t, gateway.Limits{})
 		author := c.join("author", wire.Permission_WRITE, 0)
 		author.save(random(10))
-		crowd, full := c.crowd(members, 1), rate.NewLimiter(16<<20, packetBytes)
+		crowd, full := c.crowd(members), rate.NewLimiter(16<<20, packetBytes)
 		elsewhere := c.beside("quiet")
 		other := elsewhere.join("other", wire.Permission_WRITE, 1)
 		for _, member := range crowd {
@@ -84,7 +84,7 @@ func TestFrozenMembersDoNotHoldAFolderForLong(t *testing.T) {
 		c := startCluster(t, gateway.Limits{})
 		author := c.join("author", wire.Permission_WRITE, 0)
 		author.save(random(10))
-		crowd := c.crowd(18, 1)
+		crowd := c.crowd(18)
 		for _, member := range crowd {
 			member.gate.Lock()
 		}
@@ -181,7 +181,7 @@ func TestACrowdFetchesALargeBlockAFewAtATime(t *testing.T) {
 		const members = 24
 		c := startCluster(t, gateway.Limits{})
 		hash := c.join("author", wire.Permission_WRITE, 0).save(random(wire.BlockSize)).Content.BlockHash(0)
-		crowd, full := c.crowd(members, 1), rate.NewLimiter(16<<20, packetBytes)
+		crowd, full := c.crowd(members), rate.NewLimiter(16<<20, packetBytes)
 		fetched := make(chan error, members)
 		for _, member := range crowd {
 			member.cable.speed.Store(full)

@@ -17,7 +17,7 @@ func TestFrozenMembersCostOnlyThemselves(t *testing.T) {
 		c := startCluster(t, gateway.Limits{})
 		author := c.join("author", wire.Permission_WRITE, 0)
 		author.save(random(10))
-		crowd := c.crowd(members, 1)
+		crowd := c.crowd(members)
 		for _, member := range crowd[:frozen] {
 			member.gate.Lock()
 			defer member.gate.Unlock()

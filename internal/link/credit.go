@@ -28,11 +28,11 @@ func (c *credit) hear(folder uint64, busy bool) {
 	defer c.mu.Unlock()
 	if busy == c.busy {
 		delete(c.except, folder)
+		return
 	} else if c.except == nil {
-		c.except = map[uint64]bool{folder: true}
-	} else {
-		c.except[folder] = true
+		c.except = map[uint64]bool{}
 	}
+	c.except[folder] = true
 }
 
 // lacks reports whether content has to be offered first. What has failed once always has to.
