@@ -2,6 +2,7 @@ package device
 
 import (
 	"context"
+	"os"
 	"path/filepath"
 	"sync"
 
@@ -9,10 +10,11 @@ import (
 	"vouch/internal/device/files/hosted"
 	"vouch/internal/device/sync/syncer"
 	"vouch/internal/device/vfs"
+	"vouch/internal/disk"
 	"vouch/internal/link"
 )
 
-const refusalFile = "refused"
+const refusalFile, overwritesFile = "refused", "overwrites"
 
 // hosting is empty unless the device is on a share host.
 type hosting struct {
@@ -41,7 +43,11 @@ func (d *Device) fileSystem() vfs.FileSystem {
 	if !d.settings.Hosted {
 		return d.past
 	}
-	d.hosting.files = hosted.New(hosted.Config{Core: d.past, Kernel: d.mount, Device: d.Name(), Folders: d.sharedFolders, Lock: d.locks.Open})
+	notes := filepath.Join(d.state, overwritesFile)
+	d.hosting.files = hosted.New(hosted.Config{
+		Core: d.past, Kernel: d.mount, Device: d.Name(), Folders: d.sharedFolders, Lock: d.locks.Open,
+		Overwrites: hosted.Notes{Load: func() ([]byte, error) { return os.ReadFile(notes) }, Store: func(data []byte) error { return disk.WritePrivateFile(notes, data) }},
+	})
 	return d.hosting.files
 }
 

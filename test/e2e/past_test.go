@@ -164,7 +164,7 @@ func TestLabelsAndThePastNeedAccessAndTheServers(t *testing.T) {
 
 // BenchmarkPast opens one file of a new label, in a small directory and then in one of -files, and reads whole trees.
 func BenchmarkPast(b *testing.B) {
-	s := startSite(b, 1)
+	s := startSite(b, 2)
 	ana, labels := s.Device(1), 0
 	past := func() string {
 		labels++
@@ -189,9 +189,10 @@ func BenchmarkPast(b *testing.B) {
 	const readTree, readLarge = "tar c src | cat >/dev/null", "cat large >/dev/null"
 	timed("tree-kept-here", 1, func(past string) { shellIn(b, past, readTree) })
 	timed("512MiB-kept-here", 1, func(past string) { shellIn(b, past, readLarge) })
-	ana.Run("evict", ana.Path("")).OK()
+	s.Sync()
 	s.Shutdown(ana.Name)
-	s.Restart(ana.Name)
+	ana = s.Device(2) // It has read nothing of the past.
+	ana.Run("evict", ana.Path("")).OK()
 	timed("tree-fetched", 1, func(past string) { shellIn(b, past, readTree) })
 	timed("512MiB-fetched", 1, func(past string) { shellIn(b, past, readLarge) })
 	timed("tree-on-demand-now", 1, func(string) { shellIn(b, ana.Path(""), readTree) })

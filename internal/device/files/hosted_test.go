@@ -18,6 +18,7 @@ import (
 
 // share is a hosted device, and the calls that its Samba makes at the top of the folder.
 type share struct {
+	notes []byte
 	*member
 	mount      *hosted.FileSystem
 	smbd       files.Process
@@ -39,7 +40,9 @@ func (h *share) boot() {
 	})
 	require.NoError(h.t, err)
 	h.connect()
-	h.mount, h.smbd = hosted.New(hosted.Config{Core: h.Core, Kernel: editors{}, Device: h.name}), newProcess()
+	h.mount, h.smbd = hosted.New(hosted.Config{Core: h.Core, Kernel: editors{}, Device: h.name, Overwrites: hosted.Notes{
+		Load: func() ([]byte, error) { return h.notes, nil }, Store: func(data []byte) error { h.notes = data; return nil },
+	}}), newProcess()
 	h.disconnect = h.mount.Connect(h.smbd)
 	top, err := h.Resolve(h.Subscriptions()[0].Name)
 	require.NoError(h.t, err)
@@ -246,4 +249,51 @@ func TestAShareKnowsItsMachineIsStaleAfterTheHostRestarts(t *testing.T) {
 		require.Equal(t, "ben's", colleague.read("doc"))
 		require.Equal(t, 1, colleague.Status().Conflicts)
 	})
+}
+
+func TestNoRestOfASaveSpreadsAfterAPowerCutInARunOfOverwrites(t *testing.T) {
+	const old = "the old text"
+	for name, story := range map[string]struct {
+		before func(*share)
+		isCut  bool // The run is.
+	}{
+		"within the run":          {func(h *share) { h.edit("doc").resize(0).put(0, "new") }, true},
+		"whose notes are damaged": {func(h *share) { h.edit("doc").resize(0).put(0, "new"); h.notes = []byte("{") }, true},
+		"that outlasts the run":   {func(h *share) { h.edit("doc").resize(0).put(0, "new"); time.Sleep(2100 * time.Millisecond) }, false},
+		"whose link was lost":     {func(h *share) { h.edit("doc").resize(0).put(0, "new").abandon(); time.Sleep(2100 * time.Millisecond) }, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			inBubble(t, func(t *testing.T, s *servers) {
+				h, names := s.host("mac"), []string{"1", "2", "3", "4", "5", "doc", "whole", "patched"}
+				for _, name := range names {
+					h.edit(name).put(0, old).sync().close()
+				}
+				h.wait()
+				time.Sleep(time.Minute)
+				for _, name := range names[:5] {
+					h.edit(name).resize(0).put(0, old+"!").close()
+				}
+				h.wait()
+				story.before(h)
+				h.cutPower(faultdisk.LoseEverything)
+				h.boot()
+				h.stop()
+				h.boot()
+				time.Sleep(time.Minute)
+				sent := len(s.story())
+				h.edit("doc").put(3, " end").close()
+				h.edit("whole").resize(0).put(0, old+"!").close()
+				h.wait()
+				h.edit("whole").put(0, "T").close()
+				want, held := []string{"whole=" + old + "!", "whole=The old text!"}, 1
+				if !story.isCut { // The draft has lasted, and is resumed.
+					h.edit("patched").put(0, "T").close()
+					want, held = []string{"doc=new end", want[0], want[1], "patched=The old text"}, 0
+				}
+				time.Sleep(time.Minute)
+				require.Equal(t, want, s.story()[sent:])
+				require.Equal(t, held, h.Status().Held)
+			})
+		})
+	}
 }

@@ -3,6 +3,7 @@ package hosted
 import (
 	"context"
 	"io/fs"
+	"os"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -17,8 +18,8 @@ type file struct {
 	node            vfs.Node
 	made            place // Where, if this open made it.
 	isAsked, synced atomic.Bool
-	// begin makes the draft of an older file durable. Were a power cut to take it, a client that reconnects would write the rest into the last save.
-	begin func() error
+	begin           func() error // Follows each edit, and acts on the first.
+	mayBeRest       atomic.Bool  // Of a save whose beginning a crash took, unless it is emptied.
 }
 
 func (f *FileSystem) opened(p vfs.Process, h vfs.Handle, opened *file) {
@@ -51,10 +52,12 @@ func (f *FileSystem) Create(p vfs.Process, directory vfs.Node, name string, flag
 
 // OpenFile opens a file for the machine, if p serves that.
 func (f *FileSystem) OpenFile(p vfs.Process, node vfs.Node, flags int) (vfs.Handle, error) {
-	p = f.program(p)
+	p, open := f.program(p), &file{node: node}
+	open.mayBeRest.Store(flags&(os.O_WRONLY|os.O_RDWR) != 0 && flags&os.O_TRUNC == 0 && f.mayLackItsBeginning(node))
 	h, err := f.Core.OpenFile(p, node, flags)
 	if err == nil {
-		f.opened(p, h, &file{node: node, begin: sync.OnceValue(func() error { return f.Core.Sync(h) })})
+		open.begin = sync.OnceValue(func() error { return f.beginOverwrite(h, node) })
+		f.opened(p, h, open)
 	}
 	return h, err
 }
@@ -79,6 +82,9 @@ func (f *FileSystem) Allocate(ctx context.Context, p vfs.Process, h vfs.Handle, 
 // SetAttr is one if it changes the size.
 func (f *FileSystem) SetAttr(ctx context.Context, p vfs.Process, node vfs.Node, change vfs.Change) (vfs.Attr, error) {
 	attr, err := f.Core.SetAttr(ctx, f.user(p, change.Handle), node, change)
+	if open := f.file(change.Handle); open != nil && err == nil && change.Size != nil && *change.Size == 0 {
+		open.mayBeRest.Store(false)
+	}
 	return attr, f.edited(change.Handle, err)
 }
 
@@ -101,7 +107,8 @@ func (f *FileSystem) Sync(h vfs.Handle) error {
 // Flush says whether the client asked for the close.
 func (f *FileSystem) Flush(h vfs.Handle, closer vfs.Closer) error {
 	if open := f.file(h); open != nil {
-		if closer = (vfs.Closer{Process: machine, Status: untold}); open.isAsked.Load() {
+		f.uncover(h, open.isAsked.Load())
+		if closer = (vfs.Closer{Process: machine, Status: untold}); open.isAsked.Load() && !open.mayBeRest.Load() {
 			if closer.Asking = vfs.Asked; open.synced.Load() {
 				closer.Asking = vfs.AskedAfterSync
 			}

@@ -52,6 +52,8 @@ type Config struct {
 	Folders func() []string
 	// Lock is as locks.Keeper's Open.
 	Lock func(context.Context, locks.File) (opened func(), _ error)
+	// Overwrites is where runs of them are noted.
+	Overwrites Notes
 }
 
 // FileSystem is the core as the mount of a hosted device calls it.
@@ -63,6 +65,7 @@ type FileSystem struct {
 	servers map[vfs.Process]int // How many of its client's trees each has connected.
 	files   map[vfs.Handle]*file
 
+	overwrites *overwrites
 	access
 	renames
 }
@@ -71,7 +74,7 @@ var _ vfs.Hosting = (*FileSystem)(nil)
 
 // New returns a file system to which no Samba has connected.
 func New(cfg Config) *FileSystem {
-	return &FileSystem{Core: standingIn{respelled{cfg.Core}}, cfg: cfg, servers: map[vfs.Process]int{}, files: map[vfs.Handle]*file{}, renames: newRenames()}
+	return &FileSystem{Core: standingIn{respelled{cfg.Core}}, cfg: cfg, servers: map[vfs.Process]int{}, files: map[vfs.Handle]*file{}, renames: newRenames(), overwrites: loadOverwrites(cfg.Overwrites)}
 }
 
 // Connect has a process act for the machine, until disconnect.

@@ -36,6 +36,7 @@ type Follow func(ctx context.Context, path string, each func([]watch.Change) err
 // Serve has each Samba process that connects act for the machine, and tells it of colleagues' changes. It ends with ctx, and so do they.
 func (f *FileSystem) Serve(ctx context.Context, listener *net.UnixListener, follow Follow) {
 	defer context.AfterFunc(ctx, func() { _ = listener.Close() })()
+	defer f.endRuns()
 	var serving sync.WaitGroup
 	defer serving.Wait()
 	for {

@@ -185,6 +185,9 @@ func (f *FileSystem) NoteLookup(p vfs.Process, directory vfs.Node, name string) 
 // Rename may be a step.
 func (f *FileSystem) Rename(p vfs.Process, from vfs.Node, fromName string, to vfs.Node, toName string, mode vfs.RenameMode) error {
 	source := place{from, fromName}
+	if from != to {
+		f.beforeMove()
+	}
 	if from == to && f.putOff(&step{place: source, to: toName, server: p}, func(isReady bool) bool { return steps.PutsAside(fromName, toName, isReady) }) {
 		return nil
 	}
