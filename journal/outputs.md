@@ -22,8 +22,4 @@ An absent name is locked under an id made from its place, so the table of releas
 
 A node that keeps everything on demand never fetched the rules, and so marked its first frames. They are now kept whole, as ignore rules are.
 
-## Left
-
-- A program that overwrites a frame without truncating it begins as a patch, and is judged as before.
-- Deleting a tree that holds its own `.vouchoutputs` counts the files that go after the rules.
-- Deletions that are sent again after a restore may lack the flag.
+Deleting a tree that held its own rules counted every file that went after them. Deleted rules now go on listing what is deleted beneath them, until a minute passes with none.

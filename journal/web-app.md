@@ -60,11 +60,3 @@ So HTTPS gave 49 to 65% of the gateway's speed, against a goal of 80%. `crypto/t
 
 The demo's process, with the console, peaked at 204 MB after a 4.6 GB upload, and at 232 MB after its zip.
 A download and an upload of 200 MiB each came through whole while a metadata server, a block server and a gateway were killed.
-
-## Left
-
-- An upload to a locked new name, or onto a directory or a symbolic link, becomes a conflict copy with the wrong reason: that the file had changed. See `whyCopied`.
-- Each file that is dropped beneath a locked new directory gets a conflict directory of its own.
-- Renaming a file to `.env` asks nothing.
-- **To settle** does not count a device's unshared files.
-- The independent check covers neither uploads from a browser nor saves through a share.

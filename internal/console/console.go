@@ -24,6 +24,7 @@ import (
 	"vouch/internal/health"
 	"vouch/internal/quiet/quiethttp"
 	"vouch/internal/rpc"
+	"vouch/internal/style"
 	"vouch/internal/wire"
 )
 
@@ -108,6 +109,7 @@ func (c *console) routes() http.Handler {
 
 	public := http.NewServeMux()
 	public.Handle("GET /static/", http.FileServerFS(assets))
+	style.Route(public)
 	c.door.route(public)
 	public.Handle("/", c.door.guard(c.brieflyInOutage(c.admit(private))))
 	return http.NewCrossOriginProtection().Handler(http.MaxBytesHandler(public, 64<<10))

@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -13,6 +14,8 @@ import (
 	"github.com/chromedp/chromedp"
 	"github.com/chromedp/chromedp/kb"
 	"github.com/stretchr/testify/require"
+
+	"vouch/internal/testbed/known"
 )
 
 // until waits for a condition in the page.
@@ -163,4 +166,19 @@ func TestNothingIsSettledWhileAPersonsDeviceKeepsWorkBack(t *testing.T) {
 
 	s.RunAdmin("device", "freeze", laptop.Name).OK()
 	shows(1, "dev2 sends nothing in any folder")
+}
+
+func TestToSettleCountsWhatADeviceDoesNotShare(t *testing.T) {
+	t.Parallel()
+	s := startSite(t, 1)
+	laptop, ana := s.Device(1), s.signIn("ana")
+	s.RunAdmin("user", "assign", "ana", laptop.Name).OK()
+	laptop.Write(".env", "TOKEN=1")
+	require.Contains(t, laptop.Run("status").OK(), ".env")
+	laptop.Run("wait")
+	var fault error
+	if strings.Contains(ana.fetch(200, s.address+"/attention"), "All is settled") {
+		fault = errors.New("it says that all is settled")
+	}
+	known.Fails(t, "all is settled", fault)
 }

@@ -1,10 +1,17 @@
 package files_test
 
 import (
+	"errors"
+	"fmt"
 	"os"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"vouch/internal/device/files"
+	"vouch/internal/meta/folder"
+	"vouch/internal/testbed/known"
 )
 
 // farm has two nodes, and a frame that the first one's worker has read and the second has made again since.
@@ -74,4 +81,74 @@ func TestOutputsThatReallyRaceAreBothKept(t *testing.T) {
 			})
 		})
 	}
+}
+
+// shot has outputs beside their own rules.
+func shot(s *servers) (node, coordinator *member) {
+	node, coordinator = s.join("node"), s.join("coordinator")
+	node.mkdir("shot")
+	node.mkdir("shot/beauty")
+	for name, text := range map[string]string{".vouchoutputs": "*.exr", "1.exr": "1", "beauty/2.exr": "2", "3.exr": "3", "notes": "by hand"} {
+		node.write("shot/"+name, text)
+	}
+	settle(node, coordinator)
+	return node, coordinator
+}
+
+// deletedOutputs names the deletions that the brake was told are of outputs.
+func (s *servers) deletedOutputs() (names []string) {
+	entries, err := folder.EntriesSince(s.meta.View(), folderID, 0, 0, uint64(len(s.revisions())), 100)
+	require.NoError(s.t, err)
+	for _, e := range entries {
+		if e.Output && e.Revision.Deleted {
+			names = append(names, string(e.Revision.Place.Name))
+		}
+	}
+	return names
+}
+
+func TestDeletedRulesListOnlyWhatIsDeletedWithThem(t *testing.T) {
+	inBubble(t, func(t *testing.T, s *servers) {
+		_, coordinator := shot(s)
+		for _, name := range []string{".vouchoutputs", "1.exr", "beauty/2.exr", "beauty", "notes"} {
+			coordinator.remove("shot/" + name)
+		}
+		coordinator.wait()
+		time.Sleep(time.Hour)
+		coordinator.remove("shot/3.exr")
+		coordinator.wait()
+		require.ElementsMatch(t, []string{"1.exr", "2.exr"}, s.deletedOutputs())
+	})
+}
+
+func TestADeletionThatIsSentAgainIsStillOfAnOutput(t *testing.T) {
+	inBubble(t, func(t *testing.T, s *servers) {
+		node, coordinator := shot(s)
+		strike := s.disaster(node, coordinator)
+		require.NoError(t, coordinator.tryRemoveAll("shot"))
+		coordinator.wait()
+		require.Len(t, s.deletedOutputs(), 3)
+		strike()
+		connectInTurn(coordinator)
+		var fault error
+		if told := s.deletedOutputs(); len(told) < 3 {
+			fault = fmt.Errorf("the brake was told only of %q", told)
+		}
+		known.Fails(t, "told only of", fault)
+	})
+}
+
+func TestAnOutputThatIsWrittenOverAndThenShortenedIsMadeAgain(t *testing.T) {
+	inBubble(t, func(t *testing.T, s *servers) {
+		worker, other := farm(s, "*.exr")
+		frame := worker.open("out/1.exr", os.O_WRONLY).write("3rd")
+		require.NoError(t, worker.setAttr("out/1.exr", files.Change{Size: new(int64(3)), Handle: frame.handle}))
+		frame.close()
+		settle(worker, other)
+		var fault error
+		if status := other.Status(); status.Conflicts+status.Doubted > 0 {
+			fault = errors.New("it got a mark or a copy")
+		}
+		known.Fails(t, "a mark or a copy", fault)
+	})
 }

@@ -17,6 +17,7 @@ import (
 	"vouch/internal/doubt"
 	"vouch/internal/rpc"
 	"vouch/internal/signin"
+	"vouch/internal/style"
 	"vouch/internal/web/download"
 	"vouch/internal/web/guess"
 	"vouch/internal/web/save"
@@ -55,6 +56,7 @@ func New(ctx context.Context, admin *cluster.Admin, gate *signin.Gate) http.Hand
 		w.Header().Set("Cache-Control", "max-age=300")
 		http.ServeFileFS(w, r, assets, r.URL.Path)
 	})
+	style.Route(site)
 	a.routeSignIn(site)
 	site.Handle("GET /{$}", a.personal(a.home))
 	site.Handle("GET /f/{folder}/{path...}", a.personal(a.browse))

@@ -20,6 +20,7 @@ func (j *Judge) Delete(p Process, e tree.File) (undo bool) {
 	program := j.Program(p)
 	j.meetToRemove(program, e)
 	j.redoes(program, e, j.tick())
+	j.outputs.Deleting(e)
 	return e.Kind == wire.Kind_FILE && e.Agreed != nil && program.Delete(j.TargetOf(e))
 }
 

@@ -3,6 +3,7 @@ package outputs
 
 import (
 	"io"
+	"time"
 
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 
@@ -25,12 +26,39 @@ func IsFileAt(place *wire.Place) bool { return string(place.GetName()) == ignore
 type Lists struct {
 	host   tree.Host
 	parsed *simplelru.LRU[seen.Sum, *ignore.Rules]
+	gone   *simplelru.LRU[tree.Key, *deleted] // By directory.
 }
+
+// deleted rules still list the files that are deleted along with them: until none has been for a while.
+type deleted struct {
+	*ignore.Rules
+	used time.Time
+}
+
+const sweepPause = time.Minute
 
 // New returns a device's.
 func New(host tree.Host) *Lists {
 	parsed, _ := simplelru.NewLRU[seen.Sum, *ignore.Rules](maxParsed, nil) // It only fails for a bad size.
-	return &Lists{host, parsed}
+	gone, _ := simplelru.NewLRU[tree.Key, *deleted](maxParsed, nil)
+	return &Lists{host, parsed, gone}
+}
+
+// Deleting runs before a program deletes a file.
+func (l *Lists) Deleting(e tree.File) {
+	if IsFileAt(e.Place) {
+		l.gone.Add(e.Folder.Key(e.Place.Directory), &deleted{l.in(e.Folder, e.Place.Directory), time.Now()})
+	}
+}
+
+// listing returns the rules in a directory that bear on a place beneath it, or nil.
+func (l *Lists) listing(f *tree.Folder, directory uint64, subject *wire.Place) *ignore.Rules {
+	rules := l.in(f, directory)
+	if was, known := l.gone.Get(f.Key(directory)); known && rules == nil && time.Since(was.used) < sweepPause && l.host.At(f, subject).Entry == nil {
+		was.used = time.Now()
+		return was.Rules
+	}
+	return rules
 }
 
 // Match reports whether the rules in any directory above a place list it. Rules that cannot be read list nothing, and no rules list rules.
@@ -39,12 +67,12 @@ func (l *Lists) Match(f *tree.Folder, place *wire.Place, isDir bool) bool {
 		return false
 	}
 	var path []byte
-	for depth := 0; place != nil && depth <= wire.MaxDepth; depth++ {
+	for depth, subject := 0, place; place != nil && depth <= wire.MaxDepth; depth++ {
 		if depth > 0 {
 			path = append([]byte{'/'}, path...)
 		}
 		path = append(place.Name[:len(place.Name):len(place.Name)], path...)
-		if rules := l.in(f, place.Directory); rules != nil && rules.Match(string(path), isDir) {
+		if rules := l.listing(f, place.Directory, subject); rules != nil && rules.Match(string(path), isDir) {
 			return true
 		}
 		above := l.host.Get(f.Key(place.Directory))
