@@ -15,6 +15,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"vouch/test/independent/agent"
 	"vouch/test/independent/check"
 	"vouch/test/independent/record"
 )
@@ -41,12 +42,19 @@ func TestEveryPromiseHoldsUnderLoadAndFaults(t *testing.T) {
 	defer cancel()
 	audit := exec.CommandContext(ctx, filepath.Join(dir, "audit"), "local", "-vouch", filepath.Join(dir, "vouch"),
 		"-dir", filepath.Join(dir, "run"), "-seed", fmt.Sprint(*seed), "-for", duration.String(), "-pace", pace.String(), "-often", *often)
+	module := filepath.Join(dir, "vouch.so")
+	out, err = exec.Command("../../samba/build", module).CombinedOutput()
+	require.NoError(t, err, "%s", out)
+	audit.Env = append(os.Environ(), agent.ModuleVariable+"="+module)
 	audit.Cancel = func() error { return audit.Process.Signal(syscall.SIGTERM) }
 	out, err = audit.CombinedOutput()
 	t.Logf("%s", out)
 	require.NoError(t, err, "the records and logs are in %s", filepath.Join(dir, "run", "records"))
 	// A report lists only the rules that had something to judge.
-	for _, rule := range []check.Rule{check.Acknowledged, check.KnownParent, check.WholeHistory, check.InOrder, check.AfterWait, check.Retained, check.SetAside, check.Story(record.Collisions)} {
+	for _, rule := range []check.Rule{
+		check.Acknowledged, check.KnownParent, check.WholeHistory, check.InOrder, check.AfterWait, check.Retained, check.SetAside,
+		check.Story(record.Collisions), check.Story(record.Browsers), check.Story(record.Shares), check.Story(record.Past),
+	} {
 		require.Contains(t, string(out), string(rule))
 	}
 	require.NoError(t, os.RemoveAll(dir))

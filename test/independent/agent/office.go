@@ -32,7 +32,8 @@ func (a *agent) playOffice(ctx context.Context) error {
 	}
 	sleep(ctx, time.Until(a.Start))
 	var beside sync.WaitGroup
-	var branchErr, accessErr error
+	var branchErr, accessErr, waysErr error
+	beside.Go(func() { waysErr = a.playWays(ctx) })
 	if a.Long() {
 		beside.Go(func() { branchErr = a.playBranch(ctx) })
 		beside.Go(func() { accessErr = a.playAccess(ctx) })
@@ -45,7 +46,7 @@ func (a *agent) playOffice(ctx context.Context) error {
 	e := record.Event{Start: time.Now(), Final: &record.Final{}}
 	e.Final.Stories, err = story.List(bob.Mount)
 	a.rec.Finish(e, err)
-	return errors.Join(err, branchErr, accessErr)
+	return errors.Join(err, branchErr, accessErr, waysErr)
 }
 
 func cast(stage story.Stage) (ann, bob story.Device, err error) {

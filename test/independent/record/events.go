@@ -140,6 +140,9 @@ const (
 	Sites       Topic = "neighbours give only to members"
 	People      Topic = "access ends in 5 s"
 	Disasters   Topic = "lost metadata disks are recovered from"
+	Browsers    Topic = "an upload is a save"
+	Shares      Topic = "a share spreads only whole saves"
+	Past        Topic = "the past reads as it was"
 	LargeFiles  Topic = "a large file outlasts crashes and rot"
 )
 

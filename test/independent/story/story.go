@@ -46,6 +46,9 @@ var Apart = []Story{{record.LargeFiles, largeFile}, {record.Disasters, disasters
 // Access lists the stories in which someone loses a folder.
 var Access = []Story{{record.Sites, neighbours}, {record.People, people}}
 
+// Ways lists the stories of the other ways into a folder.
+var Ways = []Story{{record.Browsers, browsers}, {record.Shares, shares}, {record.Past, past}}
+
 // Last writes End, once all else has arrived.
 var Last = Story{record.History, func(t *telling, ann, bob user) {
 	t.sync(bob, ann)
@@ -80,6 +83,7 @@ type Stage struct {
 
 	AdminDir string
 	Servers  map[string]Server // for the stories that are played apart
+	Way      Server            // the web front or the share host, for their stories
 }
 
 // telling is one playing of a story.
