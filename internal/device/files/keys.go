@@ -83,15 +83,7 @@ func (c *Core) lastPartsFrom(prefix, start []byte) iter.Seq[uint64] {
 	}
 }
 
-func (c *Core) deleteAll(prefix []byte) {
-	var keys [][]byte
-	for key := range c.index.From(prefix, prefix) {
-		keys = append(keys, slices.Clone(key))
-	}
-	for _, key := range keys {
-		c.index.Delete(key)
-	}
-}
+func (c *Core) deleteAll(prefix []byte) { tree.DeleteAll(c.index, prefix) }
 
 func (c *Core) setFlag(key []byte, on bool) {
 	if on {
@@ -115,29 +107,11 @@ func (c *Core) eachBusyEntry(f *folder, visit func(e *file)) {
 
 // skimEntries is eachEntry, but visits a plain file only if skim, which must not change the index, asks for that.
 func (c *Core) skimEntries(f *folder, skim func(id uint64, p entry.Plain) bool, visit func(e *file)) {
-	prefix := entryTable.in(f)
-	for start, more := prefix, true; more; {
-		c.locked(func() {
-			var ids []uint64
-			more = false
-			seen, bytes := 0, 0
-			for key, value := range c.index.From(prefix, start) {
-				if more = len(ids) == chunk || seen == 16*chunk || bytes > maxDecoded; more {
-					start = slices.Clone(key)
-					break
-				}
-				seen++
-				if p, plain := entry.Skim(value); !plain || skim(lastPart(key), p) {
-					ids, bytes = append(ids, lastPart(key)), bytes+len(value)
-				}
-			}
-			for _, id := range ids {
-				if e := c.get(key{f, id}); e != nil {
-					visit(e)
-				}
-			}
-		})
-	}
+	tree.SkimRows(view{c}, c.index, entryTable.in(f), maxDecoded, skim, func(id uint64) {
+		if e := c.get(key{f, id}); e != nil {
+			visit(e)
+		}
+	})
 }
 
 // inChunks visits items, a chunk to each transaction. The core must not be locked.

@@ -12,16 +12,19 @@ import (
 
 // Lookup finds a name in a directory.
 func (c *Core) Lookup(directory Node, name string) (Attr, error) {
-	return c.lookup(directory, name, false)
+	c.mu.Lock()
+	defer c.unlock()
+	return c.lookupLocked(directory, name, false)
 }
 
-// LookupAgain is Lookup for an open that has had ESTALE. The kernel would pass a
-// second one on to the program, so this node stays openable until it is forgotten.
-func (c *Core) LookupAgain(directory Node, name string) (Attr, error) {
-	return c.lookup(directory, name, true)
+// LookupAgain is Lookup for an open that has had ESTALE.
+func (c *Core) LookupAgain(directory Node, name string) (attr Attr, err error) {
+	c.locked(func() { attr, err = c.lookupLocked(directory, name, true) })
+	return attr, err
 }
 
-// LookupFor is either of those for a program. With isWatched, the core must hear of the next lookup of that name too.
+// LookupFor is Lookup for a program. With isWatched, the core must hear of the next lookup of that name too.
+// again follows an open that has had ESTALE. The kernel would pass a second one on, so that node stays openable until it is forgotten.
 func (c *Core) LookupFor(p Process, directory Node, name string, again bool) (attr Attr, isWatched bool, err error) {
 	c.mu.Lock()
 	defer c.unlock()
@@ -62,12 +65,6 @@ func (c *Core) LookupFor(p Process, directory Node, name string, again bool) (at
 		return attr, refresh != nil || isWatched, nil
 	}
 	return attr, false, err
-}
-
-func (c *Core) lookup(directory Node, name string, again bool) (Attr, error) {
-	c.mu.Lock()
-	defer c.unlock()
-	return c.lookupLocked(directory, name, again)
 }
 
 func (c *Core) lookupLocked(directory Node, name string, again bool) (Attr, error) {

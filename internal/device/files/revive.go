@@ -83,9 +83,7 @@ func (c *Core) Reopen(number Handle, node Node, opener Process, flags int) error
 	if err := c.openBytes(c.byNumber[node]); err != nil {
 		return err
 	}
-	fresh, h := c.addHandle(opener, c.byNumber[node], flags|vfs.Reopened)
+	_, h := c.addHandle(number, opener, c.byNumber[node], flags|vfs.Reopened)
 	c.noteReader(h)
-	delete(c.handles, fresh)
-	c.handles[number] = h
 	return nil
 }

@@ -165,6 +165,7 @@ type member struct {
 	boots      uint64
 	fs         disk.FS
 	wrap       func(disk.FS) disk.FS
+	configure  func(*files.Config)
 	permission wire.Permission
 	budget     int64
 	memory     int64
@@ -257,6 +258,9 @@ func (m *member) start() {
 	}
 	if cfg.Boot = m.boots; m.lasting != nil {
 		cfg.Lasting = m.lasting.Boot()
+	}
+	if m.configure != nil {
+		m.configure(&cfg)
 	}
 	core, err := files.Open(cfg)
 	require.NoError(m.t, err)

@@ -4,9 +4,7 @@ import (
 	"context"
 	"maps"
 	"slices"
-	"time"
 
-	"vouch/internal/clock"
 	"vouch/internal/device/rules/deferral"
 	"vouch/internal/device/rules/entry"
 	"vouch/internal/device/rules/outbox"
@@ -99,41 +97,13 @@ func (f *folder) unsent() []*op {
 	return slices.DeleteFunc(slices.Clone(f.queue.Ops), func(o *op) bool { return o.State == outbox.Answered || o.State == outbox.Gone })
 }
 
-// stopPatience is what a wait that cannot succeed gives to the work that can still move.
-const stopPatience = 2 * time.Second
-
 // WaitOrStop is Wait for one who relies on it. If finished saves cannot leave until a person acts, it returns those.
 func (c *Core) WaitOrStop(ctx context.Context) ([]report.Problem, error) {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	var refused []report.Problem
-	watched := make(chan struct{})
-	go func() {
-		defer close(watched)
-		// A gateway may hear of a thaw or a new quota a moment after the command, so only the answer to a later question counts.
-		if clock.Sleep(ctx, stopPatience/2) {
-			c.RetryDeferred()
-		}
-		for len(refused) == 0 && clock.Sleep(ctx, stopPatience/2) {
-			refused = c.Stopped(true)
-		}
-		cancel()
-	}()
-	for {
-		passedOver := false // The person may act before the saves are listed.
-		err := c.wait(ctx, scope{covers: everyFolder.covers, stuck: func(f *folder) bool {
+	return c.UnlessStopped(ctx, func(ctx context.Context) (passedOver bool, err error) {
+		err = c.wait(ctx, scope{covers: everyFolder.covers, stuck: func(f *folder) bool {
 			passedOver = passedOver || f.waitsForPerson() && len(f.queue.Ops) > 0
 			return f.waitsForPerson()
 		}})
-		if ctx.Err() != nil {
-			if <-watched; len(refused) > 0 {
-				return refused, nil
-			}
-		}
-		if left := c.Stopped(false); len(left) > 0 {
-			return left, nil
-		} else if err != nil || !passedOver {
-			return nil, err
-		}
-	}
+		return passedOver, err
+	})
 }

@@ -57,23 +57,18 @@ func (c *Core) relist(e *file) {
 			c.index.Put(oddNameTable.in(e.folder, e.id), present)
 		}
 		c.index.Put(c.names().Key(e.shared(), e.Place), present)
-		c.absences.NotePresent(e.folder.shared(), e.Place)
 		c.raiseHeights(e)
 	}
 }
 
 // at returns the entry that has a place locally, or nil.
 func (c *Core) at(f *folder, place *wire.Place) *file {
-	if c.absences.IsAbsent(f.shared(), place) {
-		return nil
-	}
 	prefix := nameTable.in(f, place.Directory, plan.CookieOf(string(place.Name)))
 	for k := range c.index.From(prefix, prefix) {
 		if e := c.get(key{f, lastPart(k)}); e.listed.EqualVT(place) {
 			return e
 		}
 	}
-	c.absences.NoteAbsent(f.shared(), place)
 	return nil
 }
 

@@ -139,35 +139,15 @@ func (c *Core) until(ctx context.Context, ready func() bool) error {
 
 // heads asks, until it has an answer, how far each folder's log goes.
 func (c *Core) heads(ctx context.Context, in scope) (map[*folder]uint64, error) {
-	for {
-		request := new(wire.HeadsRequest)
-		var asked []*folder
-		var known []*wire.Cursor
+	return losthistory.AskHeads(ctx, c.cfg.Remote.Heads, rounds.Delay, func(ask func(f *folder, id uint64, known *wire.Cursor)) {
 		c.locked(func() {
 			for _, f := range c.all {
 				if f.Member && in.covers(f) {
-					asked, known, request.Folders = append(asked, f), append(known, f.Cursor), append(request.Folders, f.Id)
+					ask(f, f.Id, f.Cursor)
 				}
 			}
 		})
-		heads := map[*folder]uint64{}
-		if len(asked) == 0 {
-			return heads, nil
-		}
-		if reply, err := c.cfg.Remote.Heads(ctx, request); err == nil && len(reply.Heads) == len(asked) {
-			for i, f := range asked {
-				if !losthistory.Contradicts(reply.Heads[i], known[i]) { // If it has, a snapshot is coming.
-					heads[f] = reply.Heads[i].GetSeq()
-				}
-			}
-			if len(heads) == len(asked) {
-				return heads, nil
-			}
-		}
-		if !clock.Sleep(ctx, rounds.Delay) {
-			return nil, ctx.Err()
-		}
-	}
+	})
 }
 
 func hasLearned(heads map[*folder]uint64) bool {

@@ -22,6 +22,7 @@ type client interface {
 	open(by process, name string, flags int) (file, error)
 	rename(by process, from, to string) error
 	unlink(by process, name string) error
+	mkdir(name string) error
 	touch(name string) error
 	list() ([]string, error)
 

@@ -102,6 +102,30 @@ func TestAKillOrPowerCutAfterEveryDiskOperationOfAStream(t *testing.T) {
 	}
 }
 
+func TestAKillOrPowerCutAfterEveryDiskOperationOfARun(t *testing.T) {
+	t.Parallel()
+	atEveryCrashPoint(t, "power cut", copiedSize, losses[1:2], (*round).cutInRun)
+	atEveryCrashPoint(t, "kill", copiedSize, losses[1:2], func(r *round, point int) (bool, error) {
+		return r.killInRun(point), nil
+	})
+	atEveryCrashPoint(t, "kill in the recovery from a kill", copiedSize, losses[1:2], func(r *round, point int) (bool, error) {
+		r.killInRun(20)
+		return r.killDuringRecovery(point), nil
+	})
+	atEveryCrashPoint(t, "power cut in the recovery from a kill", copiedSize, losses[1:2], func(r *round, point int) (bool, error) {
+		r.killInRun(20)
+		r.promised = nil
+		return r.cutDuringRecovery(point)
+	})
+	for _, errno := range []syscall.Errno{syscall.EIO, syscall.ENOSPC} {
+		atEveryCrashPoint(t, errno.Error(), copiedSize, losses[1:2], func(r *round, point int) (bool, error) {
+			return r.failInRun(func() func() {
+				return r.fail(faultdisk.Failure{Calls: faultdisk.Changes, Err: errno, Skip: point - 1})
+			}), nil
+		})
+	}
+}
+
 func TestPowerCutAfterEveryDiskOperationOfSavesPiledOffline(t *testing.T) {
 	t.Parallel()
 	for _, p := range editPatterns[:2] { // In place, and append.

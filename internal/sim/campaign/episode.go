@@ -153,8 +153,10 @@ type round struct {
 	hiddenRot     bool
 	redoHidesIt   bool // A recovery applies recent edits again, which may mend the damage unseen.
 	evicted       bool
-	evidence      []byte // Damaged bytes that quarantine must hold, unless a save replaced them.
-	answered      []byte // Writes that a killed client had answered, until they turn up.
+	evidence      []byte            // Damaged bytes that quarantine must hold, unless a save replaced them.
+	answered      []byte            // Writes that a killed client had answered, until they turn up.
+	promised      map[string][]byte // Likewise, the files of a run.
+	runner        process
 	heldMustRead  bool
 	maxFetches    int // Negative for no limit.
 	faults        int
@@ -274,6 +276,9 @@ func (r *round) finish() {
 	}
 	if r.answered != nil {
 		r.breach(Lost, "%d bytes were written before the client was killed, and are not all kept", len(r.answered))
+	}
+	for name := range r.promised {
+		r.breach(Lost, "%s was written and closed, and is not kept", name)
 	}
 	if fetched := r.servers.takeFetched(); r.maxFetches >= 0 && fetched > r.maxFetches {
 		r.breach(Refetched, "%d blocks were fetched, and %d would do", fetched, r.maxFetches)

@@ -18,6 +18,7 @@ type processes struct {
 	last    process
 	parents map[process]process // Of the lasting ones, which outlive a client.
 	briefs  map[process]bool
+	runner  process
 }
 
 func newProcesses() *processes {
@@ -31,6 +32,21 @@ func (t *processes) brief() process {
 	t.last++
 	t.briefs[t.last] = true
 	return t.last
+}
+
+// routine starts a brief process that makes one file after another.
+func (t *processes) routine() process {
+	p := t.brief()
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.runner = p
+	return p
+}
+
+func (t *processes) isInRoutine(p process) bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.runner == p && t.briefs[p]
 }
 
 // latest returns the brief process that started last, or a new one if that has ended.

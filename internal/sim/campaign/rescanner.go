@@ -203,3 +203,5 @@ func replaceFile(fsys disk.FS, name string, data []byte) error {
 	}
 	return fsys.Rename(temporary, name)
 }
+
+func (c *rescanner) mkdir(name string) error { return c.disk.Mkdir(path.Join(mirror, name), 0o755) }

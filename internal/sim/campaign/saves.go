@@ -163,7 +163,7 @@ func (r *round) save(name string, flags int, old []byte, edit func(*writer)) err
 	r.check.mayBe(name)
 	w := &writer{round: r, data: old, stages: digests{digestOf(old): true}}
 	defer func() { maps.Copy(r.check.abandoned, w.stages) }()
-	f, err := r.client.open(r.processes.brief(), name, flags)
+	f, err := r.client.open(r.writer(), name, flags)
 	if err != nil {
 		return err
 	}

@@ -24,7 +24,7 @@ func followedBy(second func(*round) error) func(*round) error {
 		if err := first.inject(r); err != nil {
 			return err
 		}
-		r.interrupt, r.answered, r.maxFetches, r.mayQuarantine = nil, nil, -1, true
+		r.interrupt, r.answered, r.promised, r.maxFetches, r.mayQuarantine = nil, nil, nil, -1, true
 		if r.redoHidesIt {
 			r.evidence = nil
 		}

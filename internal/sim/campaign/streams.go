@@ -87,7 +87,7 @@ func (w *writer) appendQuickly() {
 
 // noteKept is told of every file that the device kept or sent.
 func (r *round) noteKept(data []byte) {
-	if bytes.HasPrefix(data, r.answered) {
+	if r.keptPromise(data); bytes.HasPrefix(data, r.answered) {
 		r.answered = nil
 	}
 }

@@ -15,6 +15,7 @@ import (
 
 	"vouch/internal/clock"
 	"vouch/internal/device/files"
+	"vouch/internal/device/files/intake"
 	"vouch/internal/device/rules/finished"
 	"vouch/internal/device/sync/syncer"
 	"vouch/internal/meta/folder"
@@ -29,24 +30,34 @@ var errOffline = errors.New("offline")
 // vouchClient is the real file-system core and sender, with calls where the kernel and the network would be.
 type vouchClient struct {
 	machine
-	core   *files.Core
-	online atomic.Bool
-	hangUp func()
+	core  *files.Core
+	front *intake.Intake
+	// remembered are the nodes that the kernel keeps during a run.
+	remembered map[string]files.Node
+	online     atomic.Bool
+	hangUp     func()
 }
 
 func startVouch(m machine) (client, error) {
-	c := &vouchClient{machine: m, hangUp: func() {}}
-	var err error
-	c.core, err = files.Open(files.Config{
+	c := &vouchClient{machine: m, hangUp: func() {}, remembered: map[string]files.Node{}}
+	cfg := files.Config{
 		Disk: m.memory.Around(m.disk), Buffers: m.memory.Borrow, Memory: m.shm, Remote: c, Device: deviceName, Processes: c, Clock: m.clock, Random: m.random,
 		Stopwatch: m.stopwatch, Outside: m.runtime, Boot: m.boot, Descriptors: descriptors, Logger: m.logger,
-	})
+	}
+	var err error
+	if c.front, err = intake.Before(&cfg); err != nil {
+		return nil, err
+	}
+	if c.core, err = files.Open(cfg); err == nil {
+		c.front.Serve(c.core)
+	}
 	return c, err
 }
 
 func (c *vouchClient) stop() error {
 	c.connect(false)
-	return c.core.Close()
+	c.endRun()
+	return errors.Join(c.front.Close(), c.core.Close())
 }
 
 func (c *vouchClient) Describe(p files.Process) (files.ProcessInfo, bool) {
@@ -64,7 +75,17 @@ func (c *vouchClient) Running() (running []files.Process) {
 	return running
 }
 
-func (*vouchClient) Watch(files.Process) files.Watch { return files.Unwatched }
+func (c *vouchClient) Watch(p files.Process) files.Watch {
+	if c.processes.isInRoutine(process(p)) {
+		return routine{}
+	}
+	return files.Unwatched
+}
+
+// routine is the watch of a program that is in one.
+type routine struct{ finished.Steady }
+
+func (routine) Routine() (finished.Status, bool) { return finished.Status{Busy: true}, true }
 
 func (c *vouchClient) reachable() bool { return c.online.Load() && c.powered() }
 
@@ -195,6 +216,7 @@ func full(name string) string { return path.Join(folderName, name) }
 
 // at looks up a name for the length of a call, as the kernel would.
 func (c *vouchClient) at(name string, do func(files.Node) error) error {
+	c.endRun()
 	attr, err := c.core.Resolve(full(name))
 	if err != nil {
 		return err
@@ -205,14 +227,24 @@ func (c *vouchClient) at(name string, do func(files.Node) error) error {
 
 func (c *vouchClient) open(by process, name string, flags int) (file, error) {
 	f := &vouchFile{client: c, process: files.Process(by)}
+	if c.processes.isInRoutine(by) && flags&os.O_CREATE != 0 {
+		directory, err := c.directory(path.Dir(name))
+		if err != nil {
+			return nil, err
+		}
+		attr, handle, err := c.front.Create(f.process, directory, path.Base(name), flags, 0o644)
+		f.node, f.handle, f.isRemembered = attr.Node, handle, true
+		return f, err
+	}
+	c.endRun()
 	attr, err := c.core.Resolve(full(name))
 	if err == nil {
-		if f.handle, err = c.core.OpenFile(f.process, attr.Node, flags&^os.O_CREATE); err != nil {
+		if f.handle, err = c.front.OpenFile(f.process, attr.Node, flags&^os.O_CREATE); err != nil {
 			c.core.Forget(attr.Node, 1)
 		}
 	} else if flags&os.O_CREATE != 0 {
 		err = c.at(path.Dir(name), func(directory files.Node) (err error) {
-			attr, f.handle, err = c.core.Create(f.process, directory, path.Base(name), flags, 0o644)
+			attr, f.handle, err = c.front.Create(f.process, directory, path.Base(name), flags, 0o644)
 			return err
 		})
 	}
@@ -220,16 +252,50 @@ func (c *vouchClient) open(by process, name string, flags int) (file, error) {
 	return f, err
 }
 
+func (c *vouchClient) directory(name string) (files.Node, error) {
+	if c.remembered[name] == 0 {
+		attr, err := c.core.Resolve(full(name))
+		if err != nil {
+			return 0, err
+		}
+		c.remembered[name] = attr.Node
+	}
+	return c.remembered[name], nil
+}
+
+// endRun comes before any call that goes past the intake.
+func (c *vouchClient) endRun() {
+	if len(c.remembered) > 0 {
+		defer c.front.Exclude()()
+		for _, node := range c.remembered {
+			c.front.Forget(node, 1)
+		}
+		clear(c.remembered)
+	}
+}
+
+func (c *vouchClient) mkdir(name string) error {
+	directory, err := c.directory(path.Dir(name))
+	if err != nil {
+		return err
+	}
+	attr, err := c.front.Mkdir(directory, path.Base(name), 0o755)
+	if err == nil {
+		c.remembered[name] = attr.Node
+	}
+	return err
+}
+
 func (c *vouchClient) rename(by process, from, to string) error {
 	return c.at(path.Dir(from), func(source files.Node) error {
 		return c.at(path.Dir(to), func(target files.Node) error {
-			return c.core.Rename(files.Process(by), source, path.Base(from), target, path.Base(to), files.Replace)
+			return c.front.Rename(files.Process(by), source, path.Base(from), target, path.Base(to), files.Replace)
 		})
 	})
 }
 
 func (c *vouchClient) unlink(by process, name string) error {
-	return c.at(path.Dir(name), func(directory files.Node) error { return c.core.Unlink(files.Process(by), directory, path.Base(name)) })
+	return c.at(path.Dir(name), func(directory files.Node) error { return c.front.Unlink(files.Process(by), directory, path.Base(name)) })
 }
 
 func (c *vouchClient) touch(name string) error {
@@ -255,7 +321,12 @@ func (c *vouchClient) list() (names []string, err error) {
 	return names, err
 }
 
-func (c *vouchClient) wait(ctx context.Context) error { return c.core.Wait(ctx) }
+func (c *vouchClient) wait(ctx context.Context) error {
+	c.front.Exclude()()
+	for len(c.front.Problems()) > 0 && clock.Sleep(ctx, retryDelay) {
+	}
+	return c.core.Wait(ctx)
+}
 
 func (c *vouchClient) scrub(ctx context.Context) error {
 	report, err := c.core.Scrub(ctx, nil)
@@ -309,23 +380,24 @@ func (c *vouchClient) problems() (messages []string) {
 }
 
 type vouchFile struct {
-	client  *vouchClient
-	process files.Process
-	node    files.Node
-	handle  files.Handle
+	client       *vouchClient
+	process      files.Process
+	node         files.Node
+	handle       files.Handle
+	isRemembered bool
 }
 
 func (f *vouchFile) size() (int64, error) {
-	attr, err := f.client.core.GetAttr(f.node)
+	attr, err := f.client.front.GetAttr(f.node)
 	return attr.Size, err
 }
 
 func (f *vouchFile) read(p []byte, offset int64) (int, error) {
-	return f.client.core.Read(context.Background(), f.handle, p, offset)
+	return f.client.front.Read(context.Background(), f.handle, p, offset)
 }
 
 func (f *vouchFile) pageIn(offset int64) error {
-	_, err := f.client.core.ReadPages(context.Background(), f.handle, make([]byte, pageSize), offset)
+	_, err := f.client.front.ReadPages(context.Background(), f.handle, make([]byte, pageSize), offset)
 	return err
 }
 
@@ -334,27 +406,30 @@ func (f *vouchFile) write(p []byte, offset int64, mapped bool) error {
 	if mapped {
 		writer = 0
 	}
-	return f.client.core.Write(context.Background(), writer, f.handle, p, offset)
+	return f.client.front.Write(context.Background(), writer, f.handle, p, offset)
 }
 
 func (f *vouchFile) truncate(size int64) error {
-	_, err := f.client.core.SetAttr(context.Background(), f.process, f.node, files.Change{Size: &size, Handle: f.handle})
+	_, err := f.client.front.SetAttr(context.Background(), f.process, f.node, files.Change{Size: &size, Handle: f.handle})
 	return err
 }
 
-func (f *vouchFile) sync() error { return f.client.core.Sync(f.handle) }
+func (f *vouchFile) sync() error { return f.client.front.Sync(f.handle) }
 
 func (f *vouchFile) flush(killed bool) error {
 	closer := files.Closer{Process: f.process}
 	if killed {
 		closer.Status = finished.KilledBy(finished.Kill)
 	}
-	return f.client.core.Flush(f.handle, closer)
+	return f.client.front.Flush(f.handle, closer)
 }
 
 func (f *vouchFile) release() {
-	f.client.core.Release(f.handle)
-	f.client.core.Forget(f.node, 1)
+	if f.client.front.Release(f.handle); f.isRemembered {
+		f.client.remembered[fmt.Sprint("/", f.node)] = f.node
+	} else {
+		f.client.front.Forget(f.node, 1)
+	}
 }
 
 // notFound gives a missing block the code that a gateway would.

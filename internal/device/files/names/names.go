@@ -27,6 +27,17 @@ func (t Table) Key(e tree.Key, place *wire.Place) []byte {
 
 func cookieIn(key []byte) uint64 { return binary.BigEndian.Uint64(key[len(key)-16:]) }
 
+// Cookies lists those of a directory's names, in order, unless there are too many.
+func (t Table) Cookies(directory tree.Key, most int) (cookies []uint64, ok bool) {
+	prefix := t.Rows.In(directory.Folder, directory.ID)
+	for key := range t.Index.From(prefix, prefix) {
+		if cookies = append(cookies, cookieIn(key)); len(cookies) > most {
+			return nil, false
+		}
+	}
+	return cookies, true
+}
+
 // Oddity says what a person should know about an entry's name, or returns "".
 func (t Table) Oddity(e tree.File) string {
 	name := string(e.Place.Name)

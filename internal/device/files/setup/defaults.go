@@ -34,6 +34,9 @@ func (cfg Config) WithDefaults() Config {
 	if cfg.User == nil {
 		cfg.User = func() string { return "" }
 	}
+	if cfg.Redoes == nil {
+		cfg.Redoes = func(uint64, int64) bool { return false }
+	}
 	if cfg.Random == nil {
 		cfg.Random = rand.Reader
 	}

@@ -45,6 +45,8 @@ type Config struct {
 	Self     vfs.Process // The client's own, if Processes can describe it.
 	// FirstNumber is below those of all new nodes and handles.
 	FirstNumber uint64
+	// Redoes reports a new file that will be made again with at least so many bytes, so that its unfinished draft is dropped at the start.
+	Redoes func(inode uint64, size int64) bool
 	// Budget is the most bytes of content to keep. Zero means as many as fit.
 	Budget int64
 	// QueueMemory, if positive, is the most that unsent changes may take. No save begins past it.

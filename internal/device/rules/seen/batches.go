@@ -74,10 +74,16 @@ func (p *Program) outlet() stream {
 
 func (p *Program) isFilter() bool { return p.outlet() == piped || p.outlet() == redirected }
 
+// manyFiles is fewer than a program makes before any is judged after its call has returned.
+const manyFiles = 8
+
 // BeginWriting runs at p's first write to each file, when it is sure to be running.
 func (p *Program) BeginWriting() {
 	if p.inlet == unasked {
 		p.inlet = p.streamOf(0)
+	}
+	if p.writings++; p.writings == manyFiles {
+		p.operands()
 	}
 }
 

@@ -25,6 +25,7 @@ type Program struct {
 	isStandIn bool
 
 	inlet, output stream
+	writings      int // Of files.
 	named         Operands
 	isRedirected  bool             // Its destination is its standard output.
 	isNamed       bool             // Its command line has been read.

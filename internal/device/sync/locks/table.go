@@ -35,6 +35,9 @@ func (t *Table) Recall(lock *wire.Lock) {
 // Len counts the locks.
 func (t *Table) Len() int { return t.count }
 
+// LenIn counts those on the names in a directory.
+func (t *Table) LenIn(directory uint64) int { return len(t.byPlace[directory]) }
+
 // At returns the lock on a name, or nil.
 func (t *Table) At(place *wire.Place) *wire.Lock {
 	return t.byPlace[place.GetDirectory()][string(place.GetName())]
