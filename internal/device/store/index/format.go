@@ -26,8 +26,10 @@ import (
 // The checksum is XXH3 of what follows it, seeded with a page's offset or a
 // change's lineage. Positions count changes without gaps. So a frame that
 // landed in the wrong place is refused like a damaged one.
+//
+// Version 2 has the same frames. Its rows may say what a reader of version 1 would get wrong, such as that a folder is forgotten.
 const (
-	formatVersion = 1
+	formatVersion = 2
 	frameHeader   = 13
 	headerBytes   = 28
 
@@ -83,6 +85,7 @@ type image struct {
 	tableBytes int64
 	goodBytes  int64
 	whole      bool // Nothing follows the last good frame.
+	isOld      bool // So it is written anew before it takes any change.
 }
 
 type frameReader struct {
@@ -137,10 +140,11 @@ func readImage(r *frameReader) (*image, error) {
 	if !ok || len(header) < headerBytes {
 		return nil, nil
 	}
-	if version := order.Uint32(header); version != formatVersion {
+	version := order.Uint32(header)
+	if version < 1 || version > formatVersion {
 		return nil, fmt.Errorf("%w: %d", ErrVersion, version)
 	}
-	im := &image{stamp: stamp{lineage: order.Uint64(header[4:]), position: order.Uint64(header[12:])}}
+	im := &image{isOld: version < formatVersion, stamp: stamp{lineage: order.Uint64(header[4:]), position: order.Uint64(header[12:])}}
 	for range order.Uint64(header[20:]) {
 		pairs, ok := r.next(pageFrame, r.offset)
 		if !ok {

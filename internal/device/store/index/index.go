@@ -129,7 +129,7 @@ func Open(fsys disk.FS, guard sync.Locker, id uint64, told ...Testimony) (*Index
 		x.stamp.lineage = id
 		return x, Stale, nil
 	}
-	if appendable {
+	if appendable && !best.isOld {
 		x.main, x.spare = x.reopen(mainName, best), x.reopen(spareName, best)
 	}
 	return x, Sound, nil
