@@ -30,6 +30,8 @@ type Note struct {
 	Unrecorded bool   `json:",omitempty"` // The index could not be written, so its lacking this is no sign of a rollback.
 	Sealed     []byte `json:",omitempty"` // On disk only, in place of its names.
 	Run        *Run   `json:",omitempty"` // If set, it is of no file.
+
+	line []byte // As it was written, since each new file has all the live notes again.
 }
 
 // Run is the client's that wrote some notes.
@@ -81,7 +83,13 @@ func OpenUnsent(home disk.FS, key Key, boot uint64) (_ *Unsent, run Run, _ []*No
 
 func (u *Unsent) encode(notes []*Note) (data []byte) {
 	for _, note := range notes {
-		line, _ := json.Marshal(note.sealed(u.box)) // It has no way to fail.
+		line := note.line
+		if line == nil {
+			line, _ = json.Marshal(note.sealed(u.box)) // It has no way to fail.
+		}
+		if !note.Unrecorded {
+			note.line = line
+		}
 		data = append(append(data, line...), '\n')
 	}
 	return data
