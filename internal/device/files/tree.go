@@ -97,23 +97,10 @@ func (c *Core) parent(e *file) *file {
 	return c.get(key{e.folder, e.Place.Directory})
 }
 
-// within reports whether e is directory or lies beneath it.
 func (c *Core) within(e, directory *file) bool {
-	for ; e != nil; e = c.parent(e) {
-		if e == directory {
-			return true
-		}
-	}
-	return false
+	return tree.Within(view{c}, e.view(), directory.view())
 }
-
-// depth counts the names between the folder's root and e.
-func (c *Core) depth(e *file) (depth int) {
-	for ; e != nil && !e.isRoot(); e = c.parent(e) {
-		depth++
-	}
-	return depth
-}
+func (c *Core) depth(e *file) int { return tree.Depth(view{c}, e.view()) }
 
 func whereabouts(e *file) *wire.Place { return e.view().Whereabouts() }
 
