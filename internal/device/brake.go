@@ -10,6 +10,7 @@ import (
 	"vouch/internal/brake"
 	"vouch/internal/clock"
 	"vouch/internal/device/files"
+	"vouch/internal/device/files/intake"
 	"vouch/internal/device/front/socket"
 	"vouch/internal/link"
 	"vouch/internal/wire"
@@ -231,7 +232,16 @@ func (d *Device) decisionOn(stop *wire.Brake) Decision {
 // listening is the core, as a source of work that passes on administrators' orders to discard, and stops that may have been settled.
 type listening struct {
 	*files.Core
+	intake *intake.Intake
 	orders chan<- uint64
+}
+
+// SetFolders lets no file be answered for under a right that is about to end.
+func (l listening) SetFolders(grants []*wire.Grant) {
+	if l.intake != nil {
+		defer l.intake.Exclude()()
+	}
+	l.Core.SetFolders(grants)
 }
 
 func (l listening) Defer(folder uint64, deferral *wire.Deferral) {

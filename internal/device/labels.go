@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 
+	"vouch/internal/device/files/intake"
 	"vouch/internal/device/files/past"
 	"vouch/internal/device/front/socket"
 	"vouch/internal/label"
@@ -22,9 +23,21 @@ const (
 	CallLabels socket.Call[string, []label.Row]       = "labels"
 )
 
+// throughIntake is the core, but for the calls that the intake has.
+type throughIntake struct {
+	*intake.Intake
+	beneath
+}
+
+type beneath struct{ past.Core }
+
 func (d *Device) openPast() {
+	var core past.Core = d.core
+	if d.intake != nil {
+		core = throughIntake{d.intake, beneath{core}}
+	}
 	d.past = past.New(past.Config{
-		Core: d.core, Servers: d.syncer, Local: d.core.BlockOfFile, Opened: d.downloads.Fetched, FirstNumber: d.mount.FirstNumber(),
+		Core: core, Servers: d.syncer, Local: d.core.BlockOfFile, Opened: d.downloads.Fetched, FirstNumber: d.mount.FirstNumber(),
 		Folder: func(name string) uint64 {
 			at, _ := d.locate(name)
 			return at.folder
