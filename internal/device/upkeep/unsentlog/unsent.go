@@ -30,8 +30,6 @@ type Note struct {
 	Unrecorded bool   `json:",omitempty"` // The index could not be written, so its lacking this is no sign of a rollback.
 	Sealed     []byte `json:",omitempty"` // On disk only, in place of its names.
 	Run        *Run   `json:",omitempty"` // If set, it is of no file.
-
-	line []byte // As it was written, since each new file has all the live notes again.
 }
 
 // Run is the client's that wrote some notes.
@@ -58,7 +56,8 @@ type Unsent struct {
 	log     disk.File // Nil until the first write, and after one that failed.
 	size    int64
 	lines   int
-	rest    int // How many notes are still to go by after a failure, since the next try writes them all.
+	encoded map[*Note][]byte // Those lines, since the next file has all the live notes again.
+	rest    int              // How many notes are still to go by after a failure, since the next try writes them all.
 }
 
 // OpenUnsent returns the last run and the notes that it left, oldest first. None is live until it is added again.
@@ -82,13 +81,17 @@ func OpenUnsent(home disk.FS, key Key, boot uint64) (_ *Unsent, run Run, _ []*No
 }
 
 func (u *Unsent) encode(notes []*Note) (data []byte) {
+	known := u.encoded
+	if u.lines == 0 {
+		u.encoded = map[*Note][]byte{}
+	}
 	for _, note := range notes {
-		line := note.line
+		line := known[note]
 		if line == nil {
 			line, _ = json.Marshal(note.sealed(u.box)) // It has no way to fail.
 		}
 		if !note.Unrecorded {
-			note.line = line
+			u.encoded[note] = line
 		}
 		data = append(append(data, line...), '\n')
 	}
