@@ -138,7 +138,8 @@ func (r *runs) plan(p *runner) {
 		step(setAttr)
 	}
 	step(func() (err error) {
-		if r.shown[attr.Node], err = r.front.GetAttr(attr.Node); dies {
+		r.shown[attr.Node], err = r.front.GetAttr(attr.Node)
+		if require.NoError(r.t, err); dies {
 			defer r.front.Release(h)
 			p.isOver, p.steps = true, nil
 			return r.front.Flush(h, vfs.Closer{Process: p.id, Status: p.end(finished.KilledBy(finished.Kill))})

@@ -19,10 +19,10 @@ import (
 )
 
 // inARun returns a program whose next files are answered early, and those that it has made so far. The core has them all.
-func inARun(s *servers, program string) (_ *job, top files.Node, made tree) {
+func inARun(s *servers) (_ *job, top files.Node, made tree) {
 	a := mount(s.join("a"), true)
 	a.wait()
-	j := a.job(a.member, program)
+	j := a.job(a.member, "render")
 	made = j.saveMany(a.directory(""), "first", 12)
 	time.Sleep(3 * time.Millisecond)
 	return j, a.directory(""), made
@@ -63,7 +63,7 @@ func (j *job) hasLog() bool {
 
 func TestAKilledClientHasEveryFileThatItAnsweredFor(t *testing.T) {
 	inBubble(t, func(t *testing.T, s *servers) {
-		j, top, made := inARun(s, "render")
+		j, top, made := inARun(s)
 		j.saveAhead(top, made)
 		j.kill()
 		j.restart()
@@ -77,7 +77,7 @@ func TestAKilledClientHasEveryFileThatItAnsweredFor(t *testing.T) {
 
 func TestAFileThatWasDeletedAfterItsRunStaysSoThroughAKill(t *testing.T) {
 	inBubble(t, func(t *testing.T, s *servers) {
-		j, top, made := inARun(s, "render")
+		j, top, made := inARun(s)
 		j.saveAhead(top, made)
 		require.NoError(t, j.front.Unlink(j.id, top, "ahead4"))
 		j.kill()
@@ -89,7 +89,7 @@ func TestAFileThatWasDeletedAfterItsRunStaysSoThroughAKill(t *testing.T) {
 
 func TestARunLeavesNothingBehind(t *testing.T) {
 	inBubble(t, func(t *testing.T, s *servers) {
-		j, top, made := inARun(s, "render")
+		j, top, made := inARun(s)
 		j.saveAhead(top, made)
 		require.True(t, j.hasLog())
 		j.end(finished.ExitedWith(0))
@@ -101,7 +101,7 @@ func TestARunLeavesNothingBehind(t *testing.T) {
 
 func TestALogFromBeforeAPowerCutCountsForNothing(t *testing.T) {
 	inBubble(t, func(t *testing.T, s *servers) {
-		j, top, made := inARun(s, "render")
+		j, top, made := inARun(s)
 		j.saveAhead(top, maps.Clone(made))
 		j.cutPower(faultdisk.LoseNothing)
 		j.boots++
@@ -123,7 +123,7 @@ func TestFilesThatCannotBeMadeAsTheyWereGoToQuarantine(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			inBubble(t, func(t *testing.T, s *servers) {
-				j, top, _ := inARun(s, "render")
+				j, top, _ := inARun(s)
 				ahead := tree{}
 				j.saveAhead(top, ahead)
 				j.kill()
@@ -140,7 +140,7 @@ func TestFilesThatCannotBeMadeAsTheyWereGoToQuarantine(t *testing.T) {
 func TestFilesThatAFullDiskRefusesLateComeOnceItHasRoom(t *testing.T) {
 	for _, restarts := range []bool{false, true} {
 		inBubble(t, func(t *testing.T, s *servers) {
-			j, top, made := inARun(s, "render")
+			j, top, made := inARun(s)
 			j.saveAhead(top, made)
 			_, open, err := j.create(top, "open", os.O_WRONLY)
 			require.NoError(t, err)
@@ -173,7 +173,7 @@ func TestFilesThatAFullDiskRefusesLateComeOnceItHasRoom(t *testing.T) {
 
 func TestRefusedFilesOutlastAPowerCut(t *testing.T) {
 	inBubble(t, func(t *testing.T, s *servers) {
-		j, top, _ := inARun(s, "render")
+		j, top, _ := inARun(s)
 		ahead := tree{}
 		j.saveAhead(top, ahead)
 		j.disk.Fail(faultdisk.Failure{Calls: faultdisk.Creates, Under: "store", Err: syscall.ENOSPC})
@@ -188,7 +188,7 @@ func TestRefusedFilesOutlastAPowerCut(t *testing.T) {
 
 func TestFilesWhoseRightEndsBeforeTheCoreHasThemGoToQuarantine(t *testing.T) {
 	inBubble(t, func(t *testing.T, s *servers) {
-		j, top, _ := inARun(s, "render")
+		j, top, _ := inARun(s)
 		ahead := tree{}
 		j.saveAhead(top, ahead)
 		j.SetFolders([]*wire.Grant{{Folder: &wire.Folder{Id: folderID, Name: "shared"}, Permission: wire.Permission_READ}})
@@ -200,7 +200,7 @@ func TestFilesWhoseRightEndsBeforeTheCoreHasThemGoToQuarantine(t *testing.T) {
 
 func TestAFailedReadCountsAgainstAFileThatTheCoreMadeLater(t *testing.T) {
 	inBubble(t, func(t *testing.T, s *servers) {
-		j, top, _ := inARun(s, "render")
+		j, top, _ := inARun(s)
 		_, h, err := j.create(top, "cut", os.O_WRONLY)
 		require.NoError(t, err)
 		require.NoError(t, j.front.Write(t.Context(), j.id, h, []byte("half"), 0))
@@ -232,7 +232,7 @@ func TestWhatIsUnpackedFromAHeldArchiveIsHeldThroughAKill(t *testing.T) {
 
 func TestNoCallWaitsForMoreThanTwoBatches(t *testing.T) {
 	inBubble(t, func(t *testing.T, s *servers) {
-		j, top, made := inARun(s, "render")
+		j, top, made := inARun(s)
 		before := j.promised.Load()
 		maps.Copy(made, j.saveMany(top, "many", 500))
 		require.Greater(t, j.promised.Load()-before, int64(400))
