@@ -11,8 +11,9 @@ import (
 const (
 	// While commits come in company, rounds are at least shortestGap apart, however fast the disks are.
 	shortestGap = 3 * time.Millisecond
-	// After longestGap the next round leaves anyway, so that one slow shard holds up no other.
-	longestGap = 4 * time.Millisecond
+	// The next round leaves anyway after half of what a round last took, within these bounds. So about two
+	// are under way however slow the servers are, and one slow shard holds up no other.
+	leastPatience, mostPatience = 4 * time.Millisecond, 8 * time.Millisecond
 	// fullRoundBytes of commits leave at once.
 	fullRoundBytes = 64 << 10
 )
@@ -25,7 +26,8 @@ type rounds struct {
 	mu      sync.Mutex
 	waiting []commitCall
 	bytes   int
-	last    *round // Nil once the next may leave.
+	took    time.Duration // The round that ended last.
+	last    *round        // Nil once the next may leave.
 }
 
 type round struct {
@@ -54,7 +56,7 @@ func (q *rounds) launch() {
 		return
 	}
 	r := &round{left: time.Now(), alone: len(q.waiting) == 1}
-	r.timer = time.AfterFunc(longestGap, func() {
+	r.timer = time.AfterFunc(min(max(q.took/2, leastPatience), mostPatience), func() {
 		q.mu.Lock()
 		if q.last == r {
 			q.launch()
@@ -72,11 +74,13 @@ func (q *rounds) launch() {
 func (q *rounds) end(r *round) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	if r.ended || q.last != r {
+	if r.ended {
 		return
 	}
-	r.ended = true
-	if wait := shortestGap - time.Since(r.left); wait > 0 && (!r.alone || q.waiting != nil) {
+	if r.ended, q.took = true, time.Since(r.left); q.last != r {
+		return
+	}
+	if wait := shortestGap - q.took; wait > 0 && (!r.alone || q.waiting != nil) {
 		r.timer.Reset(wait)
 	} else {
 		r.timer.Stop()

@@ -41,7 +41,7 @@ func TestCommitsWaitOnlyForTheRoundUnderWay(t *testing.T) {
 		q.join(commitCall{}, 1)
 		ends[0]()
 		left("each round ends once", 1, 2)
-		time.Sleep(longestGap)
+		time.Sleep(leastPatience)
 		left("a stuck round is not waited for", 1, 2, 1)
 		q.join(commitCall{}, fullRoundBytes-1)
 		q.join(commitCall{}, 1)
@@ -50,8 +50,18 @@ func TestCommitsWaitOnlyForTheRoundUnderWay(t *testing.T) {
 		time.Sleep(shortestGap)
 		ends[3]()
 		left("a slow round is followed at once", 1, 2, 1, 2, 1)
-		time.Sleep(longestGap)
+		time.Sleep(leastPatience)
 		synctest.Wait()
 		require.False(t, q.busy())
+
+		time.Sleep(time.Second)
+		ends[4]()
+		sizes = nil
+		q.join(commitCall{}, 1)
+		q.join(commitCall{}, 1)
+		time.Sleep(leastPatience)
+		left("slow rounds are further apart", 1)
+		time.Sleep(mostPatience - leastPatience)
+		left("but only so far", 1, 1)
 	})
 }
