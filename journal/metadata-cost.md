@@ -210,7 +210,7 @@ A quarter of these machines' time is the network's, so more cores for the role w
 ## A third look, at packets
 
 **Problem.** On the fleet a metadata machine was 73% busy: 1.9 cores for the server, and 1.0 for a network that costs by the packet. A round trip to it took 7 to 9 ms, and 1.2 when idle. A commit passes two.
-**Result: a quarter fewer packets, and 9% less processor time. That is far from a half.**
+**Result: a quarter fewer packets and up to 9% less processor time, and 15% less of both again where rounds are slow. That is far from a half.**
 
 ### The count
 
@@ -257,7 +257,20 @@ All together, on an idle 32-core AMD EPYC virtual machine, with each metadata se
 | Committing, ms: half | 14.0, 13.5, 13.4 | 11.9, 11.5, 11.5 |
 | 99% | 100, 76, 76 | 55, 49, 51 |
 
-The two figures of processor time disagree. The middle of the run has no compaction, so the gain may be in the start and the end.
+The two figures of processor time disagree. I did not find out why. Take the gain as between none and 9%.
+
+### Slow rounds are further apart
+
+On the fleet a round takes 11 to 37 ms, and another left every 4. Now the next waits for half of what the last one took, up to 8 ms. Where rounds take under 8 ms nothing changes.
+On the same machine, on the bed with 12 ms between zones, at a quarter of the load on 12 gateways, in three simultaneous pairs:
+
+| | Every 4 ms | By the last round (**kept**) |
+|---|---|---|
+| The three servers' cores | 2.26, 2.29, 2.10 | 1.94, 1.94, 1.76 |
+| Their packets, in thousands | 211, 212, 214 | 175, 175, 177 |
+| Committing, ms: half | 46.2, 45.9, 45.2 | 49.0, 48.0, 47.7 |
+
+So it costs 2.5 ms where rounds are slow by distance. It was kept for where they are slow by load: there 15% less work should shorten two round trips by more than that. **The bed cannot show this,** since its network does not use the servers' processors.
 
 ### Not built
 
