@@ -73,7 +73,8 @@ func TestDebianPackage(t *testing.T) {
 
 	units, err := filepath.Glob(root + "/usr/lib/systemd/*/*.service")
 	require.NoError(t, err)
-	require.Len(t, units, 7)
+	require.FileExists(t, root+"/usr/lib/systemd/system/sockets.target.wants/vouch-exits.socket")
+	require.Len(t, units, 8)
 	for _, unit := range units {
 		// Asking for help checks the unit's command and flags without running it.
 		command := strings.Fields(run(t, root, "sed", "-n", "s|^ExecStart=|"+root+"|p", unit))

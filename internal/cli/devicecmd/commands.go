@@ -19,7 +19,7 @@ import (
 // Commands returns every device command.
 func Commands() []*cobra.Command {
 	commands := []*cobra.Command{
-		enrolCommand(), runCommand(), keepCommand(),
+		enrolCommand(), runCommand(), keepCommand(), lendExitsCommand(),
 		statusCommand(), waitCommand(), pauseCommand(), resumeCommand(), limitCommand(), doctorCommand(), notifyCommand(),
 		logCommand(), catCommand(), restoreCommand(), rewindCommand(), labelCommand(), conflictsCommand(),
 		acceptCommand(), approveCommand(), discardCommand(), scrubCommand(), quarantineCommand(),

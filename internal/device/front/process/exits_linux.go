@@ -72,33 +72,54 @@ func (t *Table) listenForExits() {
 	if unix.Stat("/proc/self/ns/pid", &namespace) != nil || namespace.Ino != firstNamespace {
 		return
 	}
-	socket, err := unix.Socket(unix.AF_NETLINK, unix.SOCK_DGRAM|unix.SOCK_NONBLOCK|unix.SOCK_CLOEXEC, unix.NETLINK_CONNECTOR)
-	if err != nil {
-		return
+	socket, err := openConnector()
+	if errors.Is(err, unix.EPERM) {
+		socket, err = borrowConnector()
 	}
-	if unix.Bind(socket, &unix.SockaddrNetlink{Groups: procConnector}) != nil || subscribe(socket, exitEvent) != nil {
-		_ = unix.Close(socket)
+	if err != nil {
 		return
 	}
 	if unix.SetsockoptInt(socket, unix.SOL_SOCKET, unix.SO_RCVBUFFORCE, socketRoom) != nil {
 		_ = unix.SetsockoptInt(socket, unix.SOL_SOCKET, unix.SO_RCVBUF, socketRoom) // The kernel grants what it may.
 	}
 	room, _ := unix.GetsockoptInt(socket, unix.SOL_SOCKET, unix.SO_RCVBUF)
-	_ = unix.SetsockoptSockFprog(socket, unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, &unix.SockFprog{Len: uint16(len(noNewThreads)), Filter: &noNewThreads[0]})
 	t.exits = exits{socket: socket, births: new([maxBirths]birth)}
 	go t.gatherExits(time.Duration(room/eventRoom) * eventGap)
 }
 
-// noNewThreads is a socket filter, which reads numbers with their high byte first.
-var noNewThreads = []unix.SockFilter{
+// openConnector returns a socket that hears of forks and exits. Whoever it is lent to can make it hear nothing else.
+func openConnector() (int, error) {
+	socket, err := unix.Socket(unix.AF_NETLINK, unix.SOCK_DGRAM|unix.SOCK_NONBLOCK|unix.SOCK_CLOEXEC, unix.NETLINK_CONNECTOR)
+	if err != nil {
+		return -1, err
+	}
+	err = errors.Join(
+		unix.SetsockoptSockFprog(socket, unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, &unix.SockFprog{Len: uint16(len(forksAndExits)), Filter: &forksAndExits[0]}),
+		unix.SetsockoptInt(socket, unix.SOL_SOCKET, unix.SO_LOCK_FILTER, 1),
+		unix.Bind(socket, &unix.SockaddrNetlink{Groups: procConnector}),
+		subscribe(socket, exitEvent),
+	)
+	if err != nil {
+		_ = unix.Close(socket)
+	}
+	return socket, err
+}
+
+// forksAndExits is a socket filter, which reads numbers with their high byte first. It leaves out new threads.
+var forksAndExits = []unix.SockFilter{
 	{Code: unix.BPF_LD | unix.BPF_ABS, K: kindAt},
-	{Code: unix.BPF_JMP | unix.BPF_JEQ, K: binary.BigEndian.Uint32(binary.NativeEndian.AppendUint32(nil, forkEvent)), Jf: 4},
+	{Code: unix.BPF_JMP | unix.BPF_JEQ, K: highFirst(exitEvent), Jt: 5},
+	{Code: unix.BPF_JMP | unix.BPF_JEQ, K: highFirst(forkEvent), Jf: 5},
 	{Code: unix.BPF_LD | unix.BPF_ABS, K: newThreadAt},
 	{Code: unix.BPF_MISC | unix.BPF_TAX},
 	{Code: unix.BPF_LD | unix.BPF_ABS, K: newProcessAt},
 	{Code: unix.BPF_JMP | unix.BPF_JEQ | unix.BPF_X, Jf: 1},
 	{Code: unix.BPF_RET, K: eventRoom},
 	{Code: unix.BPF_RET},
+}
+
+func highFirst(n uint32) uint32 {
+	return binary.BigEndian.Uint32(binary.NativeEndian.AppendUint32(nil, n))
 }
 
 // HearsExits reports whether the kernel has told of any process's end.
