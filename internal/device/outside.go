@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"fmt"
 	"os"
+	"slices"
+	"strings"
 
 	"github.com/gofrs/flock"
 	"github.com/zeebo/xxh3"
@@ -18,19 +20,37 @@ import (
 	"vouch/internal/identity"
 )
 
-// pausedName is in the memory beyond the state. So a pause outlasts the client, and a forgotten one ends with the machine's next start.
+// pausedName is in the memory beyond the state, and with the boot's id among the lasting notes, since either may be emptied or full.
+// So a pause outlasts the client, and a forgotten one ends with the machine's next start.
 const pausedName = "paused"
 
 // notePause hears a person's order.
 func (d *Device) notePause(paused bool) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	if d.paused != nil {
-		d.paused.Set(paused)
+	for i := range d.paused {
+		d.paused[i].Set(paused)
 	}
 }
 
-func (d *Device) startsPaused() bool { return d.settings.Paused || d.paused != nil && d.paused.Holds() }
+func (d *Device) startsPaused() bool {
+	isPaused := slices.ContainsFunc(d.paused, func(m flagfile.Marker) bool { return m.Holds() })
+	d.notePause(isPaused) // For one that was lost.
+	return isPaused || d.settings.Paused
+}
+
+// lastingPause removes those of earlier boots.
+func lastingPause(notes disk.FS) flagfile.Marker {
+	name := fmt.Sprintf("%s.%016x", pausedName, bootID())
+	items, _ := notes.List(".")
+	for _, item := range items {
+		if strings.HasPrefix(item.Name, pausedName) && item.Name != name {
+			_ = notes.Remove(item.Name) // It counts for nothing.
+		}
+	}
+	paused, _ := flagfile.Load(notes, name)
+	return paused
+}
 
 // outsideOf names what a device keeps beyond its state. It is for one cluster, since another's ids would mean other files.
 func outsideOf(state string, credentials *identity.Credentials) shm.File {
@@ -56,11 +76,13 @@ func (d *Device) openOutside(cfg *files.Config) {
 		d.log.Warn("a crash will lose the record of what running programs have read", "error", err)
 	} else {
 		paused, _ := flagfile.Load(cfg.Outside, pausedName)
-		d.paused = &paused
+		d.paused = append(d.paused, paused)
 	}
 	cfg.NotesKey = d.credentials.Secret("notes of unsent work")
 	if cfg.Lasting, err = open(outside.Lasting(unsentlog.UnsentName)); err != nil {
 		d.log.Warn("cannot note the unsent work on a disk outside the state directory", "error", err)
+	} else {
+		d.paused = append(d.paused, lastingPause(cfg.Lasting))
 	}
 }
 
