@@ -2,6 +2,7 @@ package losthistory
 
 import (
 	"cmp"
+	"math"
 	"slices"
 
 	"vouch/internal/device/rules/resend"
@@ -71,6 +72,9 @@ func (k *Keeper) Cross(f *tree.Folder, first *wire.SnapshotReply, eachPage func(
 	})
 }
 
+// unknownRestore is the number of none, so that a folder's history is in doubt until it has been confirmed.
+const unknownRestore = math.MaxInt64
+
 // Begin runs in the transaction that drops the folder's cursor. It reports whether the servers
 // have lost its log with no restore or recovery, which only devices can tell.
 func (c *Crossing) Begin() (isRollback bool) {
@@ -83,7 +87,13 @@ func (c *Crossing) Begin() (isRollback bool) {
 	}
 	// Each restore or recovery raises the number, so a lower one is from before the last of those.
 	restored, known := c.grants[f].restored, c.Known(f)
-	return c.Diverged && !f.RolledBack && (restored < known || restored == known && c.Parting == 0)
+	isRollback = c.Diverged && !f.RolledBack && (restored < known || restored == known && c.Parting == 0)
+	for _, other := range c.core.Folders() {
+		if isRollback && !other.Member { // That may be what took it.
+			c.cfg.Index.Put(c.cfg.Tables.Restore.In(other), tree.EncodeCount(unknownRestore))
+		}
+	}
+	return isRollback
 }
 
 // known returns the last revision that the device has of a file, or nil.

@@ -136,7 +136,7 @@ func (s *Keeper) Report(status *report.Status) {
 	}
 }
 
-// meet evicts what reads have fetched, then the files that nobody has used here, then the others.
+// meet evicts lost folders' files, then what reads have fetched, then the files that nobody has used here, then the others.
 func (s *Keeper) meet(d demand) {
 	defer close(d.done)
 	if !d.lacking(content.RoomOn(s.disk)).remains() {
@@ -145,6 +145,8 @@ func (s *Keeper) meet(d demand) {
 	if s.dropPartway(); !s.core.Connected() { // Going offline takes no file away.
 		return
 	}
+	s.measureFormer()
+	s.freeFormer()
 	_ = s.core.Settle(true)        // It frees what was deleted, and a save cannot go before it. Status reports a failure.
 	room := content.RoomOn(s.disk) // The disk may be emptied while files make way.
 	over := d.lacking(room)

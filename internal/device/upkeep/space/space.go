@@ -112,7 +112,8 @@ type Keeper struct {
 	budget        int64
 	storedBytes   int64 // Of whole files.
 	recordedBytes int64
-	former        map[*tree.Folder]int64 // What each lost folder has of them.
+	former        map[*tree.Folder]int64 // What each lost folder has of them,
+	keptOfFormer  map[*tree.Folder]int64 // and had once it had made way.
 	evictor
 	pressure
 
@@ -134,7 +135,7 @@ func New(cfg Config) *Keeper {
 	stored := int64(tree.DecodeCount(cfg.Index.Get(cfg.Tables.Stored.Key())))
 	s := &Keeper{
 		core: cfg.Core, downloads: cfg.Downloads, dropPartway: cfg.DropPartway, disk: cfg.Disk, index: cfg.Index, store: cfg.Store, clock: cfg.Clock, tables: cfg.Tables,
-		former: map[*tree.Folder]int64{}, budget: cfg.Budget, storedBytes: stored, recordedBytes: stored, tooLittle: math.MinInt64, rebalance: outbox.NewSignal(),
+		former: map[*tree.Folder]int64{}, keptOfFormer: map[*tree.Folder]int64{}, budget: cfg.Budget, storedBytes: stored, recordedBytes: stored, tooLittle: math.MinInt64, rebalance: outbox.NewSignal(),
 		reserved: map[tree.Key]int64{}, admitted: map[*atomic.Int64]int64{}, lastUse: map[tree.Key]int64{}, waiting: map[*tree.Folder]*waiting{},
 		walkers:  map[*tree.Folder]*walker{},
 		evictor:  evictor{fetching: map[tree.Key]int{}, parts: map[tree.Key]int64{}, unmeasured: map[tree.Key]struct{}{}, gushing: outbox.NewSignal()},
@@ -223,7 +224,7 @@ func (s *Keeper) Run(ctx context.Context) {
 		s.measureFormer()
 		streaming := s.shrink()
 		var timer <-chan time.Time
-		if starved := s.Refill(); streaming {
+		if starved := s.Refill(); streaming || starved && s.wantsDisk() && s.freeFormer() {
 			continue
 		} else if starved {
 			timer = time.After(starvedDelay)
