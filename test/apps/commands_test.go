@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"syscall"
@@ -14,6 +15,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"vouch/internal/device"
+	"vouch/internal/device/store/shm"
+	"vouch/internal/identity"
 	"vouch/internal/testbed"
 )
 
@@ -407,6 +410,13 @@ func TestAPauseEndsOnlyWithTheMachineUnlessItPersists(t *testing.T) {
 		a.Write("g", signal.String())
 		a.Run("wait", "--timeout", "1s").Fails(1, "paused")
 	}
+	credentials, err := identity.LoadCredentials(a.State)
+	require.NoError(t, err)
+	memory, err := shm.For(a.State, credentials.Peer().Name+string(credentials.Cluster())).Directory()
+	require.NoError(t, err)
+	require.NoError(t, os.Remove(filepath.Join(memory, "paused")), "as a last logout does")
+	restart(syscall.SIGTERM, false)
+	a.Run("wait", "--timeout", "1s").Fails(1, "paused")
 	restart(syscall.SIGTERM, true)
 	requireUntroubled(t, bed)
 	require.Equal(t, "queued", b.Read("f"))

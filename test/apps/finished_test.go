@@ -383,7 +383,7 @@ func TestAProducerThatHasFailedAndGoneHoldsNoWholeFileOfAnUnpacker(t *testing.T)
 	require.Equal(t, "whole\n", b.Read("to/doc"))
 }
 
-func TestAnErrorBeforeTheOpenHoldsNothing(t *testing.T) {
+func TestAnErrorBeforeTheOpenHoldsAllThatFollowsUntilItIsAccepted(t *testing.T) {
 	bed, a, b := pair(t)
 	need(t, "python3")
 	b.Write("film", random(4<<20+999))
@@ -401,7 +401,11 @@ for i in range(300):
 '`)
 	online(a)
 	bed.Sync()
+	require.Equal(t, 300, a.Status().Held)
+	a.Run("accept", a.Path("")).OK()
+	bed.Sync()
 	require.Zero(t, a.Status().Held)
+	require.Equal(t, []string{"whole", ""}, []string{b.Read("work299"), markOn(b, "work299")})
 }
 
 func TestBuildsSyncUnaided(t *testing.T) {

@@ -2,6 +2,7 @@ package files_test
 
 import (
 	"os"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -65,7 +66,7 @@ func TestAProgramThatCouldNotReadAFileDoesNotReplaceIt(t *testing.T) {
 	}
 }
 
-func TestWhatAProgramSavesWithoutAFileThatItCouldNotReadIsDoubted(t *testing.T) {
+func TestWhatAProgramSavesWithoutAFileThatItCouldNotReadIsHeld(t *testing.T) {
 	render := func(p *member) { p.open("frame", os.O_WRONLY|os.O_TRUNC).write("new").close() }
 	byRename := func(p *member) {
 		p.open("frame.tmp", os.O_WRONLY|os.O_CREATE).write("new").close()
@@ -82,13 +83,35 @@ func TestWhatAProgramSavesWithoutAFileThatItCouldNotReadIsDoubted(t *testing.T) 
 			a.remove("frame")
 			a.wait()
 			p.open("frame", os.O_WRONLY|os.O_CREATE).write("new").close()
-		}, "doubted"},
-		"by rename":          {func(_, p *member) { byRename(p) }, "doubted"},
+		}, "held"},
+		"as a patch": {func(_, p *member) { p.open("frame", os.O_WRONLY).write("n").close() }, "held"},
+		"by rename":  {func(_, p *member) { byRename(p) }, "held"},
+		"by a later rename of another program": {func(a, p *member) {
+			p.open("frame.tmp", os.O_WRONLY|os.O_CREATE).write("new").sync().close()
+			time.Sleep(time.Minute)
+			a.program().rename("frame.tmp", "frame")
+		}, "held"},
+		"by rename to a new name": {func(a, p *member) { a.remove("frame"); a.wait(); byRename(p) }, "held"},
+		"from an ignored name": {func(a, p *member) {
+			a.write(".vouchignore", "*.work\n")
+			a.wait()
+			p.open("frame.work", os.O_WRONLY|os.O_CREATE).write("new").close()
+			p.rename("frame.work", "frame")
+		}, "held"},
+		"an edit with fsync": {func(_, p *member) { p.read("frame"); p.write("frame", "new") }, "synced"},
+		"by rename after an acceptance": {func(a, p *member) {
+			p.open("test.tmp", os.O_WRONLY|os.O_CREATE).write("a test").close()
+			p.rename("test.tmp", "test")
+			time.Sleep(time.Minute)
+			require.NoError(a.t, a.Accept("shared/test"))
+			require.Equal(a.t, "synced", func() string { a.wait(); return a.state("test") }())
+			byRename(p)
+		}, "synced"},
 		"an edit by rename":  {func(_, p *member) { p.read("frame"); byRename(p) }, "synced"},
 		"an append":          {func(_, p *member) { p.open("frame", os.O_WRONLY|os.O_APPEND).write("new").close() }, "synced"},
 		"having read it":     {func(_, p *member) { p.read("texture"); render(p) }, "synced"},
 		"an edit":            {func(_, p *member) { p.read("frame"); render(p) }, "synced"},
-		"with fsync":         {func(_, p *member) { p.open("frame", os.O_WRONLY|os.O_TRUNC).write("new").sync().close() }, "synced"},
+		"with fsync":         {func(_, p *member) { p.open("frame", os.O_WRONLY|os.O_TRUNC).write("new").sync().close() }, "held"},
 		"by another program": {func(a, _ *member) { render(a) }, "synced"},
 		"after an acceptance": {func(a, p *member) {
 			a.write("test", "old")
@@ -114,7 +137,8 @@ func TestWhatAProgramSavesWithoutAFileThatItCouldNotReadIsDoubted(t *testing.T) 
 				c.next(a, program)
 				time.Sleep(time.Minute)
 				require.Equal(t, c.want, a.state("frame"))
-				require.Equal(t, c.want == "held", b.read("frame") == "old")
+				theirs, has := b.tree()["frame"]
+				require.Equal(t, c.want == "held", theirs == "old" || !has && strings.Contains(name, " new "))
 			})
 		})
 	}

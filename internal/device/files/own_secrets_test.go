@@ -1,13 +1,18 @@
 package files_test
 
 import (
+	"archive/tar"
+	"bytes"
+	"compress/gzip"
 	"crypto/x509"
 	"encoding/pem"
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
 	"testing"
+	"testing/fstest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -79,16 +84,86 @@ func TestAFileWithATokenSyncsOnceThatIsGoneOrAccepted(t *testing.T) {
 
 func TestATokenThatIsRenamedFromAnIgnoredNameStays(t *testing.T) {
 	token, _, _ := ownSecrets(t)
+	for text, stays := range map[string]bool{token: true, "no token": false} {
+		inBubble(t, func(t *testing.T, s *servers) {
+			a, b := s.join("a"), s.join("b")
+			a.write(".vouchignore", "*.local\n")
+			a.write("old.sh", "old")
+			settle(a, b)
+			a.mkdir("kit.local")
+			for _, name := range []string{"farm.local", "old.local", "kit.local/farm.sh"} {
+				a.write(name, text)
+			}
+			a.open("farm.local", os.O_WRONLY|os.O_APPEND).write(strings.Repeat("\n", 10_000)).close()
+			a.open("farm.local", os.O_WRONLY|os.O_APPEND).write("\n").close()
+			time.Sleep(time.Minute)
+			require.Zero(t, a.Status().Held)
+			a.stop()
+			a.start()
+			a.connect()
+			a.rename("farm.local", "farm.sh")
+			a.rename("old.local", "old.sh")
+			a.rename("kit.local", "kit")
+			time.Sleep(time.Minute)
+			require.NoError(t, a.Audit())
+			for _, name := range []string{"farm.sh", "old.sh"} {
+				require.Equal(t, !stays, strings.Contains(b.tree()[name], text), name)
+				if stays {
+					require.NoError(t, a.Accept("shared/"+name))
+				}
+			}
+			require.False(t, stays && b.tree()["kit/farm.sh"] == text)
+			settle(a, b)
+			require.Equal(t, []string{text, "synced"}, []string{b.read("old.sh"), a.state("old.sh")})
+		})
+	}
+}
+
+func TestATokenStaysWhereverItIsInAText(t *testing.T) {
+	token, key, _ := ownSecrets(t)
+	second, _, _ := ownSecrets(t)
+	lines := func(size int) string { return strings.Repeat("a line of a log\n", size/16) }
+	var archive bytes.Buffer
+	packer := tar.NewWriter(&archive)
+	require.NoError(t, packer.AddFS(fstest.MapFS{"identity.pem": {Data: []byte(key)}}))
+	require.NoError(t, packer.Close())
 	inBubble(t, func(t *testing.T, s *servers) {
 		a, b := s.join("a"), s.join("b")
-		a.write(".vouchignore", "*.local\n")
+		add := func(name, text string) { a.open(name, os.O_WRONLY|os.O_APPEND).write(text).close() }
+		want := tree{"long": lines(megabyte), "halves": lines(8192) + token[:20], "accepted": token + "\n"}
+		for name, text := range want {
+			a.write(name, text)
+		}
+		require.NoError(t, a.Accept("shared/accepted"))
 		settle(a, b)
-		a.write("farm.local", token)
+		add("long", token)
+		time.Sleep(time.Second)
+		add("long", lines(8192))
+		add("halves", token[20:])
+		add("accepted", second)
+		for _, before := range []int{5000, 124<<10 - 32, 128<<10 - 32, 3 * megabyte} {
+			a.write(fmt.Sprint("token", before), lines(before)+token+"\n"+lines(200_000))
+			a.write(fmt.Sprint("key", before), lines(before)+key+lines(200_000))
+		}
+		a.write("huge", lines(20*megabyte)+token)
+		a.write("admin.tar", archive.String())
 		time.Sleep(time.Minute)
-		a.rename("farm.local", "farm.sh")
+		require.Equal(t, brief(want), brief(b.tree()))
+	})
+}
+
+func TestATokenThatIsCompressedStays(t *testing.T) {
+	token, _, _ := ownSecrets(t)
+	var archive bytes.Buffer
+	packer := gzip.NewWriter(&archive)
+	_, err := packer.Write([]byte(strings.Repeat("export VOUCH_TOKEN="+token+"\n", 20)))
+	require.NoError(t, errors.Join(err, packer.Close()))
+	inBubble(t, func(t *testing.T, s *servers) {
+		a, b := s.join("a"), s.join("b")
+		a.write("farm.sh.gz", archive.String())
 		time.Sleep(time.Minute)
 		var fault error
-		if b.tree()["farm.sh"] == token {
+		if b.tree()["farm.sh.gz"] == archive.String() {
 			fault = errors.New("a colleague has the token")
 		}
 		known.Fails(t, "has the token", fault)

@@ -124,6 +124,9 @@ func (j *Judge) Mark(h *Handle, outlived func()) (isFinal bool) {
 	if u.Unmark(); w.endsWithFsync(u) && !u.AwaitsEnd() {
 		u.committed = w.Changes + 1
 	}
+	if h.IsFinal() && j.lacksInput(h) { // End will not judge it.
+		w.Marks.Add(finished.LacksInput)
+	}
 	u.outlived = time.AfterFunc(releaseDelay, func() {
 		j.core.Locked(func() {
 			if h.Inode.Draft() == w && u.IsMarked() {
@@ -260,19 +263,19 @@ func (j *Judge) judgeSource(h *Handle) finished.Verdict {
 			return held.Derived
 		}
 		n.Draft().isUnheld = true
-	case j.lacksInput(h) && h.harm == seen.Replace && j.savedSize(n) > 0 && j.isShared(n): // Any other is marked: a batch skips what it cannot read.
-		return finished.Verdict{Outcome: finished.Doubtful, Reason: finished.LacksInput}
+	case j.lacksInput(h) && j.isShared(n) && !j.awaitsItsName(j.entryOf(n)): // Any other is marked, and held by its rename.
+		return held.WithoutInput
 	}
 	return finished.Verdict{}
 }
 
-// lacksInput reports a save that may be all that its program could make without a file. One that it has synced, is editing
+// lacksInput reports a save that may be all that its program could make without a file. One that it is editing
 // or only adds to is not, and neither is a copier's or version control's, whose files each have a source of their own.
 func (j *Judge) lacksInput(h *Handle) bool {
 	w, e := h.Inode.Draft(), j.entryOf(h.Inode)
 	program := cmp.Or(w.Author, h.Use.program)
 	isAppend := w.Author == nil && j.savedSize(h.Inode) > 0
-	if e.Entry == nil || !program.LacksInput() || w.isSynced() || isAppend || program.Edits(j.TargetOf(e)) {
+	if e.Entry == nil || !program.LacksInput() || isAppend || program.Edits(j.TargetOf(e)) {
 		return false
 	}
 	return h.Use.FollowsItsInput(j.describeSave(h)) && !habits.BringsTrees.Of(string(w.Writer))

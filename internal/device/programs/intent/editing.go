@@ -35,6 +35,10 @@ func (j *Judge) Edit(p Process, h *Handle, change Edit, journals func(held.Edit)
 	if !change.Empties {
 		j.noteWrite(p, h, change.Data)
 	}
+	if w.Changes == 0 && w.Held == "" && w.LastUse == nil {
+		w.untouched = j.savedSize(h.Inode)
+	}
+	w.untouched = min(w.untouched, change.Offset)
 	described := h.Describe(change)
 	if h.Use != nil {
 		w.LastUse = h.Use

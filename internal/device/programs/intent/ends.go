@@ -59,9 +59,16 @@ func (j *Judge) checkEnd(n Inode) {
 	} else if w.Survey == nil {
 		w.Survey = held.NewSurvey(j.core.BytesToCheck(n), n.Bytes().Size())
 	}
-	survey := w.Survey
+	survey, source, size, from := w.Survey, j.core.BytesToCheck(n), n.Bytes().Size(), int64(0)
+	if j.hasSharedSave(j.entryOf(n)) {
+		from = w.untouched
+	}
 	j.whileEnding(w, func() {
-		j.core.Unlocked(func() { survey.Shape() })
+		var secrets []string
+		j.core.Unlocked(func() {
+			survey.Shape()
+			secrets = held.SecretsIn(source, from, size)
+		})
 		shape := survey.Shape()
 		for known, isKnown := (shapes{}), !shape.MayBeCut(); !isKnown && n.Orphan() == nil; {
 			if slices.ContainsFunc(j.entriesOf(n), func(e tree.File) (spoils bool) {
@@ -71,23 +78,31 @@ func (j *Judge) checkEnd(n Inode) {
 				w.Ended = w.Ended.Worse(held.Endless)
 			}
 		}
-		if shape.HoldsSecret && j.wouldTell(n) {
-			w.Ended = w.Ended.Worse(held.Secret)
-		}
+		j.judgeSecrets(n, secrets)
 	})
 }
 
-// wouldTell reports whether a save with a secret could leave, where none has been accepted before. It may unlock the core.
-func (j *Judge) wouldTell(n Inode) bool {
-	for known := (shapes{}); ; {
-		e := j.entryOf(n)
-		if e.Entry == nil || !j.mayLeave(n) || tree.Parent(j.core, e).Ignored {
-			return false
-		} else if !j.hasSharedSave(e) {
-			return true
-		} else if old, isKnown := j.shapeOf(e, known); isKnown {
-			return !old.HoldsSecret
+// judgeSecrets holds a save that could leave with one, unless its file was accepted with that very one. It may unlock the core.
+func (j *Judge) judgeSecrets(n Inode, secrets []string) {
+	w, e := n.Draft(), j.entryOf(n)
+	if len(secrets) == 0 || e.Entry == nil {
+		return
+	} else if !j.mayLeave(n) || tree.Parent(j.core, e).Ignored {
+		w.Marks.Add(held.Secret.Reason)
+		return
+	}
+	var accepted []string
+	if j.hasSharedSave(e) && !e.Saved.Beginning {
+		if version, err := j.core.Open(e.Key); err == nil {
+			size := int64(e.Saved.Content.GetSize())
+			j.core.Unlocked(func() {
+				defer version.Close()
+				accepted = held.SecretsIn(version.ReaderAt(j.core.LocalContext()), w.untouched, size)
+			})
 		}
+	}
+	if slices.ContainsFunc(secrets, func(secret string) bool { return !slices.Contains(accepted, secret) }) {
+		w.Ended = w.Ended.Worse(held.Secret)
 	}
 }
 

@@ -98,7 +98,9 @@ type Draft struct {
 	Synced  bool
 	Ending  bool // It is being examined or sealed, with the core unlocked.
 
-	follows       seen.Sum // The content that it replaced, once it is a save.
+	follows       seen.Sum      // The content that it replaced, once it is a save.
+	savedBy       *seen.Program // Of the save that it was made of, to be held.
+	untouched     int64         // How much of its start is surely as in the last save.
 	writers       []Process
 	readers       []draftReader
 	lastWriter    Process

@@ -1,6 +1,7 @@
 package intent
 
 import (
+	"cmp"
 	"io"
 	"slices"
 
@@ -19,7 +20,7 @@ func (j *Judge) Examine(n Inode, accepted bool, isOver func() bool) {
 	w := n.Draft()
 	if isOver() && accepted {
 		j.clearTraces(n)
-		w.Author.ExcuseFailedReads()
+		cmp.Or(w.Author, w.savedBy).ExcuseFailedReads()
 	} else if isOver() {
 		j.checkTraces(n)
 	}
@@ -45,20 +46,21 @@ func (j *Judge) Hold(n Inode, reason string) {
 	if w.Hold(reason); w.LastUse != nil {
 		j.noteHold(n, w.LastUse.program)
 	}
-	if w.Failure == "" && w.Ended.Outcome != finished.Cut && (w.isSynced() || w.Ended == held.Derived) {
+	if w.Failure == "" && w.Ended.Outcome != finished.Cut && (w.isSynced() || w.Ended == held.Derived || w.Ended == held.WithoutInput) {
 		w.NoteFinished(n.Bytes().Size())
 	}
 	j.judgeReaders(n)
-	w.Failure, w.writers, w.Mapped = "", nil, false
+	w.Failure, w.writers, w.Mapped, w.untouched = "", nil, false, 0
 	w.Ended, w.fsyncs = finished.Verdict{}, finished.Fsyncs{}
 }
 
 // HoldSave is Hold for a draft that has been made of a save, on later evidence.
 func (j *Judge) HoldSave(n Inode, reason string) {
-	if n.Draft().Hold(reason); reason == held.Derived.Reason {
+	if n.Draft().Hold(reason); reason == held.Derived.Reason || reason == held.WithoutInput.Reason {
 		n.Draft().NoteFinished(n.Bytes().Size())
 	}
 	born, _ := j.births.Peek(n.Number())
+	n.Draft().savedBy = born.author
 	j.noteHold(n, born.author)
 }
 
@@ -98,7 +100,7 @@ func (j *Judge) MarkSave(n Inode, w *Draft) {
 		}
 		w.Marks.SendTo(func(reason string) {
 			// A format's end outweighs an end that was missed, and never a failure that was seen.
-			if !shape.ProvesWhole || finished.IsFailure(reason) {
+			if !shape.ProvesWhole || finished.IsFailure(reason) || reason == held.Secret.Reason {
 				mark(reason, true)
 			}
 		})

@@ -266,20 +266,7 @@ func (j *Judge) isWorkingCopy(e tree.File) bool {
 	return j.HasUniqueName(e) && !tree.Parent(j.core, e).Ignored && !j.rules.Ignores(e, e.Place)
 }
 
-// MayFreeUnheld reports a rename that could let out an ignored file which was made from a held one:
-// by freeing it, or by making it the next save of a synced one.
-func (j *Judge) MayFreeUnheld(e tree.File, to *wire.Place) bool {
-	if !e.Ignored {
-		return false
-	}
-	return j.replacedAt(e.Folder, to).GetAgreed() != nil ||
-		!j.core.Get(e.Folder.Key(to.Directory)).IsPrivate() && !j.rules.Ignores(e, to) && j.rules.Renaming(e, to).Frees()
-}
-
-// IsUnheld reports such a file.
-func (j *Judge) IsUnheld(e tree.File) bool { return e.Draft == nil && e.Saved.GetMadeFromHeld() }
-
-// WasUnheld is IsUnheld for content whose entry was lost with the index.
+// WasUnheld reports ignored content that was made from a held file, and whose entry was lost with the index.
 func (j *Judge) WasUnheld(content *wire.Content) bool {
 	return content.GetSize() > 0 && j.ledger.IsProduct(entry.SumOf(content))
 }

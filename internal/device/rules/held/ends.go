@@ -9,14 +9,13 @@ import (
 	"vouch/internal/device/rules/entry"
 	"vouch/internal/device/rules/finished"
 	"vouch/internal/device/rules/format"
-	"vouch/internal/identity"
 )
 
 // Endless is the verdict on a cut file that would replace a whole one. That hold lasts only until the next edit, after which the file is judged afresh.
 var Endless = finished.Verdict{Outcome: finished.Doubtful, Reason: "it lacks the end that its format has, and would replace a whole file"}
 
-// Secret is the verdict on a save that would give Vouch's own key or token to every member. It too is judged afresh after an edit.
-var Secret = finished.Verdict{Outcome: finished.Doubtful, Reason: "it has a key or token of Vouch's, which would work for every member"}
+// WithoutInput is the verdict on what a program saves after this device has failed one of its reads.
+var WithoutInput = finished.Verdict{Outcome: finished.Doubtful, Reason: finished.LacksInput}
 
 // Shape is what some content's bytes say of it.
 type Shape struct {
@@ -28,7 +27,6 @@ type Shape struct {
 	// beginsBlank has them where a format would show.
 	beginsBlank bool
 	isList      bool // It is text, and could be a manifest.
-	HoldsSecret bool
 }
 
 // ShapeOf finds no format in what cannot be read.
@@ -48,17 +46,8 @@ func shapeBy(check func(io.ReaderAt, int64) (format.Finding, error), r io.Reader
 		head, _ = io.ReadAll(io.NewSectionReader(r, 0, min(size, format.Telling)))
 	}
 	beginsBlank := found.Format == "" && size > 0 && hasZerosAt(r, 0, size)
-	return Shape{found, size, string(head), beginsBlank && hasZerosAt(r, max(0, size-blankSpan), size), beginsBlank, isList(r, size), found.Format == "" && holdsSecret(r, size)}
+	return Shape{found, size, string(head), beginsBlank && hasZerosAt(r, max(0, size-blankSpan), size), beginsBlank, isList(r, size)}
 }
-
-func holdsSecret(r io.ReaderAt, size int64) bool {
-	start := starts.Get().(*[identity.Telling]byte)
-	defer starts.Put(start)
-	n, _ := r.ReadAt(start[:min(size, identity.Telling)], 0)
-	return identity.HoldsSecret(start[:n])
-}
-
-var starts = sync.Pool{New: func() any { return new([identity.Telling]byte) }}
 
 const (
 	blankSpan = 512
