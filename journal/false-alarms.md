@@ -25,7 +25,7 @@ None has been checked by anyone but its author. The first three came with the po
 
 The study had proposed to drop the 3 s altogether, which would pass any content at all on a device that is behind. On one history of a starved device, the old rule found over 800 breaks of promise 7, and the new one none. Both found its real lateness.
 
-## Real, and left failing
+## Real
 
 [A needless conflict copy](bugs/a-file-that-stepped-aside-did-not-return.md), [a deletion that a marker passes](bugs/a-file-of-equal-size-passed-for-a-copy.md), and the lost save above.
-A second needless copy came in a lost zone, and is not explained: a full device's queued append lost to a colleague's rename, after that device had created and deleted a file under the new name.
+A second needless copy came in a lost zone, and has a likely cause in the first of those entries: a full device's queued append lost to a colleague's rename, after that device had created and deleted a file under the new name.

@@ -78,7 +78,7 @@ The old build's shares are within 7 points of those.
 | Devices' dials | 3,700,000 | 537,000 | 942,000 |
 | % stolen, median (most): metadata; gateways; devices | 5 (11); 12 (52); 10 (44) | 8 (14); 8 (24); 11 (41) | 9 (9); 11 (33); 11 (39) |
 
-**With A the last were a few busy devices.** Folders of over 100 saves a second had a median of 14 s, and three load processes made three quarters of the slowest 1%. From 130 s the gateways' lines were empty, and 1,400 ops a second were still coming. So one device drains its backlog too slowly. A also made [one needless conflict copy](false-alarms.md#real-and-left-failing).
+**With A the last were a few busy devices.** Folders of over 100 saves a second had a median of 14 s, and three load processes made three quarters of the slowest 1%. From 130 s the gateways' lines were empty, and 1,400 ops a second were still coming. So one device drains its backlog too slowly. A also made [one needless conflict copy](false-alarms.md#real).
 
 **B did worse than A, and one run each cannot say why.** Its gateways lost more to their hosts, but a fault among the changes between the two is as possible. Up to 27,000 commits waited in gateways' lines, against 11,000. Three load processes again made nearly all of the slowest 1%, which is the size of the busiest folder. Play the two in turns before building on either.
 

@@ -22,7 +22,7 @@ type folder struct {
 	names uint64 // How many files, directories and links it has here.
 	view  tree.Folder
 	// vacated holds the names that files have left, by directory, until an op says so.
-	vacated map[uint64]map[string]uint64
+	vacated tree.Names
 
 	kept    []*keptDatabase // Those that have holders.
 	detours detour.Set
@@ -48,7 +48,7 @@ type folders struct {
 }
 
 func (c *Core) newFolder(stored *entry.Folder, slot uint64) *folder {
-	f := &folder{Folder: stored, vacated: map[uint64]map[string]uint64{}}
+	f := &folder{Folder: stored, vacated: tree.Names{}}
 	f.view = tree.Folder{Folder: stored, Slot: slot, Owner: f}
 	f.locks = c.locks.Table(f.shared())
 	c.quarantine.NameFolder(f.Id, f.Name)
@@ -58,20 +58,7 @@ func (c *Core) newFolder(stored *entry.Folder, slot uint64) *folder {
 
 func (f *folder) root() key { return key{f, wire.RootDirectory} }
 
-func (f *folder) noteVacated(id uint64, before, after *wire.Place) {
-	if before != nil && f.vacated[before.Directory][string(before.Name)] == id {
-		delete(f.vacated[before.Directory], string(before.Name))
-		if len(f.vacated[before.Directory]) == 0 {
-			delete(f.vacated, before.Directory)
-		}
-	}
-	if after != nil {
-		if f.vacated[after.Directory] == nil {
-			f.vacated[after.Directory] = map[string]uint64{}
-		}
-		f.vacated[after.Directory][string(after.Name)] = id
-	}
-}
+func (f *folder) noteVacated(id uint64, before, after *wire.Place) { f.vacated.Move(id, before, after) }
 
 // leaver returns the entry that has left a place without an op saying so yet, or nil.
 func (c *Core) leaver(f *folder, place *wire.Place) *file {

@@ -115,14 +115,7 @@ func (c *Core) take(e *file, step plan.Step) bool {
 		}
 		c.clearWay(e, e.Remote.Place)
 		c.handOver(e)
-		c.leaveCompanions(e)
-		if e.Kind == wire.Kind_FILE && e.Saved != nil && e.Remote.ConflictOf == 0 {
-			c.intent.CountAsTheirs(e.view())
-		}
-		c.intent.SyncTakes(e.view())
-		order.NoteMoved(e.Entry)
-		c.relocate(e, e.Remote.Place)
-		c.intent.SyncPut(e.view())
+		c.moveBySync(e, e.Remote.Place)
 	case plan.Replace:
 		return c.replace(e)
 	case plan.AwaitServers:
@@ -137,6 +130,17 @@ func (c *Core) take(e *file, step plan.Step) bool {
 		return false
 	}
 	return true
+}
+
+func (c *Core) moveBySync(e *file, place *wire.Place) {
+	c.leaveCompanions(e)
+	if e.Kind == wire.Kind_FILE && e.Saved != nil && e.Remote.GetConflictOf() == 0 {
+		c.intent.CountAsTheirs(e.view())
+	}
+	c.intent.SyncTakes(e.view())
+	order.NoteMoved(e.Entry)
+	c.relocate(e, place)
+	c.intent.SyncPut(e.view())
 }
 
 func (c *Core) agree(e *file, revision *wire.Revision) {

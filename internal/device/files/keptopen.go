@@ -1,7 +1,6 @@
 package files
 
 import (
-	"fmt"
 	"os"
 	"slices"
 	"time"
@@ -25,11 +24,7 @@ type keptDatabase struct {
 	visitors    []Process // The last to have found it by its present name.
 }
 
-const (
-	maxVisitors = 64
-	// maxKeptName leaves room for a note and a companion's suffix.
-	maxKeptName = wire.MaxNameBytes - 32
-)
+const maxVisitors = 64
 
 // isOnlyKeptOpen reports such an entry while it has no save of its own.
 func (e *file) isOnlyKeptOpen() bool {
@@ -79,16 +74,11 @@ func (c *Core) stepAside(e *file) bool {
 }
 
 func (c *Core) placeToKeep(e *file) *wire.Place {
-	name := string(e.Place.Name)
-	if len(name) > maxKeptName {
-		name = "database"
-	}
-	for i, note := 2, "still open"; ; i++ {
-		place := placeIn(e.Place.Directory, plan.Suffixed(name, note))
+	for try := 1; ; try++ {
+		place := placeIn(e.Place.Directory, plan.KeptName(string(e.Place.Name), try))
 		if c.isFree(e.folder, place) && len(c.beside(e.folder, place, database.Companions)) == 0 {
 			return place
 		}
-		note = fmt.Sprint("still open ", i)
 	}
 }
 

@@ -7,6 +7,7 @@
 package plan
 
 import (
+	"fmt"
 	"path"
 	"time"
 	"unicode/utf8"
@@ -174,4 +175,15 @@ func Suffixed(name, note string) string {
 		stem = stem[:len(stem)-size]
 	}
 	return stem + suffix
+}
+
+// KeptName is a name to try, from 1, for an open database that steps aside.
+func KeptName(name string, try int) string {
+	if len(name) > wire.MaxNameBytes-32 { // That leaves room for the note and a companion's suffix.
+		name = "database"
+	}
+	if try == 1 {
+		return Suffixed(name, "still open")
+	}
+	return Suffixed(name, fmt.Sprint("still open ", try))
 }

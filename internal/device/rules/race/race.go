@@ -136,6 +136,20 @@ func (ops Ops) LeaveName() bool {
 	return slices.ContainsFunc(ops, func(op *wire.Op) bool { return op.Verb == wire.Op_MOVE || op.Verb == wire.Op_DELETE })
 }
 
+// Name returns the place that they will give their file if it is free, or nil.
+func (ops Ops) Name() *wire.Place {
+	for _, op := range slices.Backward(ops) {
+		switch op.Verb {
+		case wire.Op_CREATE, wire.Op_MOVE:
+			return op.Place
+		case wire.Op_DELETE:
+			return nil
+		default:
+		}
+	}
+	return nil
+}
+
 // LoseName reports whether a file must step aside for another that the servers have under its name, since they will not merge the two.
 // A file that they have, and that has not moved here, is about to follow them away from that name instead.
 func (ops Ops) LoseName(isNew bool, winner *wire.Revision) bool {
