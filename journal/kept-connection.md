@@ -36,10 +36,20 @@ Copying 1,500 files of 3 kB through three restarts held 3 and marked 330 to 1,18
 | Only on the job's last file | A tree of shots has a marker in each directory |
 | Publish the file that spanned the restart | That removes the cause, and is the first item below |
 
+## Databases across a handover
+
+SIGHUP gave every SQLite program EIO, even an idle one. Locks on bytes are now bequeathed as the client stops, and not as they are taken, so a crash still ends them.
+The next client recovers the database as after a kill, and counts the program's handles as SQLite opening it again with its journal. So it syncs at its close, and is not held for spanning the restart.
+
+- Companions are sealed at the stop. Recovery sealed them anyway, and the ledger then did not know their bytes. Going by size alone could have taken an older save for them.
+- Journals and then databases are synced. Without that, one with `synchronous=off` was held, and left a copy in quarantine at each restart.
+- No lock on bytes passes while any database has stepped aside or has a kept path. Its programs would find another revision's journal.
+- Two writers commit through eight handovers, in four modes, in `TestBusyWritersOfADatabaseLoseNothingInHandovers`. LMDB was not tried.
+
 ## Left
 
 - A log that a service keeps open is held after each restart. Handing `finished.Use` to the next client would publish a lone writer's file, but not a pipeline's.
-- Locks on bytes could be bequeathed at a clean stop.
+- After SIGTERM a working directory has no path: it is in the detached mount, which the kernel cannot attach again, nor move aside under a shared parent. Leaving a busy mount in place would mend that, but a stop must unmount.
 - Kernels before 6.9, and systemd itself, were not tried: the units are checked only for their commands.
 
 [kept-connection.patch](kept-connection.patch) is the first prototype.

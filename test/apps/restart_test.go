@@ -1,11 +1,16 @@
 package apps
 
 import (
+	"errors"
 	"fmt"
+	"io"
 	"os"
+	"os/exec"
+	"strconv"
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -161,10 +166,155 @@ func TestAProgramThatHasLostItsLocksOnBytesWritesNoMore(t *testing.T) {
 	a.Wait()
 	job := startLocker(t, a)
 	require.Equal(t, "ok", job.do(`data, log = rw("data"), rw("log"); print(take("posix", data, size=1))`))
-	bed.End(a.Name, syscall.SIGHUP)
+	bed.End(a.Name, syscall.SIGTERM)
 	bed.Restart(a.Name)
 	require.Equal(t, "-1 -1", job.do(`print(*(ctypes.CDLL(None).write(fd, b"new", 3) for fd in (data, log)))`))
 	require.Equal(t, "old\nold", sh(t, a, "cat data log"))
+}
+
+func TestALockOnBytesOutlastsAHandover(t *testing.T) {
+	bed, a, _ := pair(t)
+	sh(t, a, "echo old >data")
+	a.Wait()
+	job, rival := startLocker(t, a), startLocker(t, a)
+	require.Equal(t, "ok", job.do(`data = rw("data"); print(take("posix", data, size=1))`))
+	for range 2 {
+		bed.End(a.Name, syscall.SIGHUP)
+		bed.Restart(a.Name)
+		require.Equal(t, "EAGAIN", rival.try("posix", "data"))
+		require.Equal(t, "b'old'", job.do(`print(os.pread(data, 3, 0))`))
+	}
+	job.do("os.close(data)")
+	require.Equal(t, "ok", rival.try("posix", "data"))
+}
+
+const addRows = `def add(rows): db.execute("begin immediate"); [db.execute("insert into t values (randomblob(3000))") for _ in range(rows)]`
+
+// orError makes a statement print its error.
+func orError(statement string) string {
+	return fmt.Sprintf("exec(%q)", "try: "+statement+"\nexcept Exception as e: print(e)")
+}
+
+func TestADatabasesProgramsGoOnThroughAHandover(t *testing.T) {
+	need(t, "sqlite3")
+	for _, mode := range []string{"wal", "delete", "truncate", "persist"} {
+		t.Run(mode, func(t *testing.T) {
+			bed, a, b := pair(t)
+			first, second := startLocker(t, a), startLocker(t, a)
+			for _, job := range []*session{first, second} {
+				job.do(fmt.Sprintf(`import sqlite3; db = sqlite3.connect("db", isolation_level=None, timeout=0); db.executescript("pragma journal_mode=%s; pragma cache_size=5; create table if not exists t(x)")`, mode))
+				job.do(addRows)
+			}
+			handOver := func() {
+				bed.End(a.Name, syscall.SIGHUP)
+				bed.Restart(a.Name)
+			}
+			const count = `print(*db.execute("select count(*) from t").fetchone())`
+			require.Empty(t, first.do(`add(10); db.commit()`))
+			handOver()
+			require.Empty(t, second.do(`add(10); db.commit()`))
+			require.Empty(t, first.do(`add(200)`)) // That spills.
+			handOver()
+			require.Contains(t, second.do(orError(`add(1)`)), "locked")
+			bed.Sync()
+			require.Contains(t, []string{"none", "ok 0", "ok 10", "ok 20"}, sh(t, b, `[ -s db ] && echo $(sqlite3 db 'pragma integrity_check; select count(*) from t') || echo none`))
+			require.Empty(t, first.do(`db.commit(); add(100)`))
+			handOver()
+			require.Empty(t, first.do(`db.rollback()`))
+			handOver()
+			for _, job := range []*session{first, second} {
+				require.Equal(t, "220", job.do(count+"; db.close()"))
+			}
+			bed.Sync()
+			require.Equal(t, "ok\n220", sh(t, b, "sqlite3 db 'pragma integrity_check; select count(*) from t'"))
+			status := a.Status()
+			require.Zero(t, status.Held+status.Quarantined+status.Conflicts)
+		})
+	}
+}
+
+func TestADatabaseWhoseWriterIsKilledAfterAHandoverIsHeld(t *testing.T) {
+	need(t, "sqlite3")
+	for _, mode := range []string{"delete", "off"} {
+		t.Run(mode, func(t *testing.T) {
+			bed, a, b := pair(t)
+			sh(t, a, "sqlite3 db 'create table t(x); insert into t values (1)'")
+			bed.Sync()
+			job := startLocker(t, a)
+			job.do(fmt.Sprintf(`import sqlite3; db = sqlite3.connect("db", isolation_level=None); db.executescript("pragma journal_mode=%s; pragma cache_size=5")`, mode))
+			job.do(addRows)
+			job.do("add(100)")
+			bed.End(a.Name, syscall.SIGHUP)
+			bed.Restart(a.Name)
+			require.Empty(t, job.do(`db.execute("update t set x = randomblob(2000)")`))
+			require.NoError(t, job.cmd.Process.Kill())
+			eventually(t, "its lock has gone", func() bool { return startLocker(t, a).do(`print(holder(ro("db")))`) == "0" })
+			bed.Sync()
+			require.Equal(t, 1, a.Status().Held)
+			require.Equal(t, "ok\n1", sh(t, b, "sqlite3 db 'pragma integrity_check; select * from t'"))
+		})
+	}
+}
+
+// busyWriter commits until its input ends, and prints how often.
+const busyWriter = `
+import select, sqlite3, sys
+db, commits = sqlite3.connect("db", timeout=60), 0
+db.executescript(sys.argv[1])
+while not select.select([sys.stdin], [], [], 0.002)[0]:
+    db.execute("begin immediate"); db.executemany("insert into t values (randomblob(2000))", [()] * 5); db.commit()
+    commits += 1
+db.close()
+print(commits)
+`
+
+func TestBusyWritersOfADatabaseLoseNothingInHandovers(t *testing.T) {
+	need(t, "sqlite3")
+	for _, pragmas := range []string{"journal_mode=wal", "journal_mode=wal; pragma synchronous=off; pragma wal_autocheckpoint=20", "journal_mode=delete", "synchronous=off"} {
+		t.Run(pragmas, func(t *testing.T) {
+			bed, a, b := pair(t)
+			sh(t, a, "sqlite3 db 'pragma "+pragmas+"; create table t(x)'")
+			var inputs []io.Closer
+			var outputs [2]strings.Builder
+			var writers []*exec.Cmd
+			for i := range outputs {
+				writer := shell(t, a.Path("."), fmt.Sprintf("exec /usr/bin/python3 -c '%s' 'pragma %s'", busyWriter, pragmas))
+				input, err := writer.StdinPipe()
+				writer.Stdout, writer.Stderr = &outputs[i], &outputs[i]
+				require.NoError(t, errors.Join(err, writer.Start()))
+				inputs, writers = append(inputs, input), append(writers, writer)
+			}
+			for range 8 {
+				time.Sleep(200 * time.Millisecond)
+				bed.End(a.Name, syscall.SIGHUP)
+				bed.Restart(a.Name)
+			}
+			rows := 0
+			for i, writer := range writers {
+				require.NoError(t, errors.Join(inputs[i].Close(), writer.Wait()), &outputs[i])
+				commits, _ := strconv.Atoi(strings.TrimSpace(outputs[i].String()))
+				rows += 5 * commits
+			}
+			bed.Sync()
+			require.Equal(t, fmt.Sprint("ok\n", rows), sh(t, b, "sqlite3 db 'pragma integrity_check; select count(*) from t'"), a.Status())
+			require.Zero(t, a.Status().Quarantined, a.Run("quarantine", "list").Stdout)
+		})
+	}
+}
+
+func TestAProgramThatHasAnOlderRevisionOfADatabaseDoesNotGoOnThroughAHandover(t *testing.T) {
+	need(t, "sqlite3")
+	bed, a, b := pair(t)
+	sh(t, b, "sqlite3 db 'create table t(x)'")
+	bed.Sync()
+	job := startLocker(t, a)
+	job.do(`import sqlite3; db = sqlite3.connect("db", isolation_level=None); db.execute("select * from t").fetchall()`)
+	sh(t, b, "sqlite3 db 'insert into t values (1)'")
+	bed.Sync()
+	bed.End(a.Name, syscall.SIGHUP)
+	bed.Restart(a.Name)
+	require.Regexp(t, "I/O error|locked", job.do(orError(`db.execute("insert into t values (2)")`)))
+	require.Equal(t, "ok\n1", sh(t, a, "sqlite3 db 'pragma integrity_check; select * from t'"))
 }
 
 func TestAWaitForALockOutlastsARestart(t *testing.T) {

@@ -42,17 +42,21 @@ func (c *Core) KnowsOtherLineage(rebuilt Lineage) bool {
 	})
 }
 
-// HoldOpenDrafts keeps the next start from taking them for torn, since their programs go on writing. Databases recover as ever.
-func (c *Core) HoldOpenDrafts() {
+// HoldOpenDrafts keeps the next start from taking them for torn, since their programs go on writing. Databases recover as ever,
+// and their companions are sealed now, to be known again. Locks on bytes must end if a database's programs are led to it by a name that it has left.
+func (c *Core) HoldOpenDrafts() (mayKeepLocks bool) {
 	c.mu.Lock()
 	defer c.unlock()
 	for n := range c.working {
 		goesOn := func(h *handle) bool { return h.Wrote && (h.released.IsZero() || !n.work.Synced) }
-		if slices.ContainsFunc(n.handles, goesOn) && n.work.Held == "" && n.work.Failure == "" && n.work.Recovery == entry.Recovery_UNRECOVERABLE {
+		if e := c.entryOf(n); e != nil && c.isCompanion(e) && n.work.Failure == "" {
+			c.afterwards(func() { _ = c.conclude(n, true) }) // If that fails, its programs get errors.
+		} else if slices.ContainsFunc(n.handles, goesOn) && n.work.Held == "" && n.work.Failure == "" && n.work.Recovery == entry.Recovery_UNRECOVERABLE {
 			n.work.Hold(held.Spanned.Reason)
 			c.saveWork(n)
 		}
 	}
+	return !slices.ContainsFunc(c.all, func(f *folder) bool { return len(f.kept) > 0 || !f.detours.IsEmpty() })
 }
 
 // Revive gives the node at a name the number that an earlier client gave it, if it is the same.
@@ -84,6 +88,6 @@ func (c *Core) Reopen(number Handle, node Node, opener Process, flags int) error
 		return err
 	}
 	_, h := c.addHandle(number, opener, c.byNumber[node], flags|vfs.Reopened)
-	c.noteReader(h)
+	_ = c.noteOpening(h) // A database then only stays held.
 	return nil
 }

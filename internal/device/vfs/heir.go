@@ -25,7 +25,7 @@ type Heir interface {
 	NodeAt(directory Node, name string) (Attr, bool)
 	NameOf(Node) (directory Node, name string)
 	KnowsOtherLineage(rebuilt Lineage) bool
-	HoldOpenDrafts()
+	HoldOpenDrafts() (mayKeepLocks bool)
 	Revive(number, directory Node, name string, lookups uint64, isSame func(now Attr, hasDraft bool) bool) bool
 	Reopen(number Handle, node Node, opener Process, flags int) error
 }

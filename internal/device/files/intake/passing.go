@@ -19,9 +19,9 @@ func (in *Intake) Rmdir(p vfs.Process, directory vfs.Node, name string) error {
 	return in.core.Rmdir(p, directory, name)
 }
 
-func (in *Intake) HoldOpenDrafts() {
+func (in *Intake) HoldOpenDrafts() bool {
 	defer in.Exclude()()
-	in.core.HoldOpenDrafts()
+	return in.core.HoldOpenDrafts()
 }
 
 func (in *Intake) Revive(number, directory vfs.Node, name string, lookups uint64, isSame func(vfs.Attr, bool) bool) bool {

@@ -46,10 +46,42 @@ func (s *locks) bequeath() {
 	}
 }
 
+// bequeathBytes follows the last answer, and reports whether every lock on bytes has its bequest.
+func (s *locks) bequeathBytes() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for held := range s.table.All() {
+		t := s.tenants[held.Handle][held.Owner]
+		b := tether.Bequest{Lock: held, Connection: s.connection, On: t.file, Opener: t.opener, MayDesert: t.isOver != nil}
+		if !held.IsWhole() && os.WriteFile(filepath.Join(s.memory, b.Name()), nil, 0o600) != nil {
+			return false
+		}
+	}
+	return true
+}
+
+// inheritBytes takes up such a lock, if its open file has gone on.
+func (s *locks) inheritBytes(b tether.Bequest, legacy legacy) {
+	_ = os.Remove(filepath.Join(s.memory, b.Name())) // Or its keeper has.
+	if b.Connection != s.connection || !legacy.locking[vfs.Handle(b.Handle)] {
+		return
+	}
+	if t := (tenancy{file: b.On, process: b.Process, opener: b.Opener}); b.MayDesert {
+		t.isOver = t.hasDeserted
+		s.addTenant(b.Lock, t)
+	}
+	s.noteLineage(b.Node, vfs.Handle(b.Handle), vfs.Lineage(b.File))
+	s.table.Try(b.Lock)
+}
+
 // inherit takes up the locks that earlier clients left. Those of this connection go on as they were. The others are under no handle.
-func (s *locks) inherit(core vfs.Heir) {
+func (s *locks) inherit(core vfs.Heir, legacy legacy) {
 	var seconds []func()
 	for i, b := range tether.Bequests(s.memory) {
+		if !b.IsWhole() {
+			s.inheritBytes(b, legacy)
+			continue
+		}
 		held, t := b.Lock, tenancy{file: b.On, process: b.Process, opener: b.Opener}
 		if b.Connection == s.connection && s.connection != 0 {
 			s.noteLineage(b.Node, vfs.Handle(b.Handle), vfs.Lineage(b.File))

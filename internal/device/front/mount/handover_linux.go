@@ -27,8 +27,9 @@ const (
 
 // legacy is what the kernel has from earlier clients of the connection.
 type legacy struct {
-	names []known.Name
-	lost  map[vfs.Handle]bool
+	names   []known.Name
+	lost    map[vfs.Handle]bool
+	locking map[vfs.Handle]bool // Those whose locks on bytes go on.
 }
 
 // terms covers what is fixed at mounting. The kernel tells of processes and users as the mounter's namespaces number them.
@@ -79,10 +80,13 @@ func (m *Mount) takeOver() bool {
 	})
 	files := m.known.Files()
 	var changed map[vfs.Node]bool
-	m.legacy.lost, changed = known.Revive(m.core, m.legacy.names, files, m.known.Seamless)
+	m.legacy.lost, changed = known.Revive(m.core, m.legacy.names, files, m.known.Seamless, m.known.KeepsLocks())
+	m.legacy.locking = map[vfs.Handle]bool{}
 	for _, f := range files {
 		if m.legacy.lost[f.Handle] {
 			m.known.Lose(f.Handle)
+		} else if f.LocksBytes {
+			m.legacy.locking[f.Handle] = true
 		}
 	}
 	for _, n := range m.legacy.names {
@@ -130,6 +134,26 @@ func (m *Mount) endConnection() {
 		m.connection.End()
 	}
 	m.connection = tether.Connection{}
+}
+
+// handOverWriters syncs databases, journals first: the next start takes one that nobody has synced for torn.
+func (m *Mount) handOverWriters() {
+	files := m.known.Files()
+	locksBytes := map[vfs.Process]bool{}
+	for _, f := range files {
+		locksBytes[f.Opener] = locksBytes[f.Opener] || f.LocksBytes
+	}
+	var err error
+	for _, locking := range []bool{false, true} {
+		for _, f := range files {
+			if err == nil && f.LocksBytes == locking && locksBytes[f.Opener] && !f.Lost {
+				err = m.core.Sync(f.Handle)
+			}
+		}
+	}
+	if m.core.HoldOpenDrafts() && err == nil && m.loop.locks.bequeathBytes() {
+		m.known.LocksKeptIn = m.known.Runs
+	}
 }
 
 // letGo follows the last answer. The guard keeps the connection if anything still uses it.

@@ -32,13 +32,13 @@ type locks struct {
 	connection uint64
 }
 
-func newLocks(core vfs.Heir, dir, memory string, connection uint64) *locks {
+func newLocks(core vfs.Heir, dir, memory string, connection uint64, legacy legacy) *locks {
 	root, _ := process.FileAt(dir)
 	s := &locks{
 		lineages: map[uint64]map[vfs.Handle]vfs.Lineage{}, patient: map[uint64]struct{}{},
 		tenants: map[uint64]map[filelock.Owner]tenancy{}, bequests: map[uint64][]string{}, memory: memory, device: root.Device, connection: connection,
 	}
-	s.inherit(core)
+	s.inherit(core, legacy)
 	return s
 }
 

@@ -84,7 +84,7 @@ func (m *Mount) Serve() (err error) {
 	ctx, cancel := context.WithCancel(context.Background())
 	adapter := newAdapter(ctx, m.core, m.Table, m.invalidator)
 	adapter.owner, adapter.known, adapter.lost = fuse.Owner{Uid: m.User, Gid: m.Group}, m.known, m.legacy.lost
-	if m.loop, err = startLoop(m.device, adapter, newLocks(m.core, m.Dir, m.Memory, m.connection.ID)); err != nil {
+	if m.loop, err = startLoop(m.device, adapter, newLocks(m.core, m.Dir, m.Memory, m.connection.ID, m.legacy)); err != nil {
 		cancel()
 		return errors.Join(err, detach(realPath(m.Dir), unix.MNT_FORCE), unix.Close(m.device))
 	}
@@ -160,7 +160,7 @@ func (m *Mount) Close() error {
 	}
 	err = errors.Join(err, m.loop.close())
 	if m.Free(); patience == restartPatience {
-		m.core.HoldOpenDrafts()
+		m.handOverWriters()
 	}
 	return errors.Join(err, m.letGo(patience))
 }

@@ -9,4 +9,5 @@
 //	kept-ID      the keeper's socket, which it removes when the connection ends
 //	ledger1-ID   what the kernel knows
 //	lock-…       one for each lock on a whole file
+//	bytes-…      one for each other lock, during a handover
 package tether

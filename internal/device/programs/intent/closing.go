@@ -254,7 +254,7 @@ func (j *Judge) Weigh(h *Handle, verdict finished.Verdict) {
 func (j *Judge) judgeSource(h *Handle) finished.Verdict {
 	switch n := h.Inode; {
 	case h.Use == nil || !h.Wrote:
-	case h.Flags&vfs.Reopened != 0:
+	case h.Flags&vfs.Reopened != 0 && n.Draft().Recovery != entry.Recovery_JOURNALED: // A database is whole however its program ends.
 		return held.Spanned
 	case h.Use.byIgnoredName && countNames(n) > 1 && j.isShared(n):
 		return held.ByIgnoredName

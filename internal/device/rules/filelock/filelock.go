@@ -3,6 +3,7 @@
 package filelock
 
 import (
+	"iter"
 	"math"
 	"slices"
 )
@@ -236,4 +237,17 @@ func (t *Table) Held(id uint64) []Lock {
 		return f.held
 	}
 	return nil
+}
+
+// All yields every lock that is held.
+func (t *Table) All() iter.Seq[Lock] {
+	return func(yield func(Lock) bool) {
+		for _, f := range t.files {
+			for _, held := range f.held {
+				if !yield(held) {
+					return
+				}
+			}
+		}
+	}
 }

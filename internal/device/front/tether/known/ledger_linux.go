@@ -24,7 +24,12 @@ type Header struct {
 	// Incomplete says that a record found no room, or is damaged.
 	Incomplete bool
 	Init       [128]byte // The kernel's first request, which it never repeats.
+	// LocksKeptIn is the run, as Runs counts them, that last bequeathed its locks on bytes. Earlier releases do not know of it.
+	LocksKeptIn uint64
 }
+
+// KeepsLocks reports whether locks on bytes pass from the last client to the next.
+func (h *Header) KeepsLocks() bool { return h.Seamless && h.LocksKeptIn == h.Runs }
 
 // Name is a node, and where the kernel last found it.
 type Name struct {

@@ -57,8 +57,13 @@ func TestWhichOpenFilesGoOn(t *testing.T) {
 	reader, writer := File{Handle: 1, Opener: 1}, File{Handle: 2, Opener: 1, Flags: os.O_WRONLY}
 	input, log := File{Handle: 3, Opener: 2}, File{Handle: 4, Opener: 2, Flags: os.O_RDWR}
 	all := []File{reader, writer, input, log, {Handle: 5, Opener: 2, LocksBytes: true}, {Handle: 6, Opener: 1, Lost: true}}
-	require.Equal(t, []File{reader, writer, input}, mayGoOn(all, true))
-	require.Equal(t, []File{reader, input}, mayGoOn(all, false))
+	lost := func(seamless, keepsLocks bool, changed vfs.Handle) []vfs.Handle {
+		return slices.Sorted(maps.Keys(goOn(all, seamless, keepsLocks, func(f File) bool { return f.Handle != changed })))
+	}
+	require.Equal(t, []vfs.Handle{4, 5, 6}, lost(true, false, 0))
+	require.Equal(t, []vfs.Handle{2, 4, 5, 6}, lost(false, false, 0))
+	require.Equal(t, []vfs.Handle{6}, lost(true, true, 0))
+	require.Equal(t, []vfs.Handle{4, 5, 6}, lost(true, true, 5))
 }
 
 // BenchmarkOneFile is what a lookup, an open, a close and a forgetting cost together.

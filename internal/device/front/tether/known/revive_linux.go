@@ -8,24 +8,24 @@ import (
 
 func (f File) writes() bool { return f.Flags&(os.O_WRONLY|os.O_RDWR) != 0 }
 
-// mayGoOn returns the open files that can still be trusted. A writer may have lost a write unless the handover was seamless.
-// Locks on bytes end with a client, so what they guarded ends too: that file, and all that its program writes, such as a database's log.
-func mayGoOn(files []File, seamless bool) (kept []File) {
+// goOn reopens the files that can still be trusted. A writer may have lost a write unless the handover was seamless.
+// If locks on bytes end, what they guarded ends too: that file, and all that its program writes, such as a database's log.
+func goOn(files []File, seamless, keepsLocks bool, reopen func(File) bool) (lost map[vfs.Handle]bool) {
+	lost = map[vfs.Handle]bool{}
 	unguarded := map[vfs.Process]bool{}
-	for _, f := range files {
-		unguarded[f.Opener] = unguarded[f.Opener] || f.LocksBytes
-	}
-	for _, f := range files {
-		if !f.Lost && !f.LocksBytes && (!f.writes() || seamless && !unguarded[f.Opener]) {
-			kept = append(kept, f)
+	for _, locking := range []bool{true, false} {
+		for _, f := range files {
+			if f.LocksBytes == locking && (f.Lost || locking && !keepsLocks || f.writes() && (!seamless || unguarded[f.Opener]) || !reopen(f)) {
+				lost[f.Handle], unguarded[f.Opener] = true, unguarded[f.Opener] || locking
+			}
 		}
 	}
-	return kept
+	return lost
 }
 
 // Revive gives a new core what the kernel still has, under the old numbers, except for open files whose bytes have changed.
 // It returns the open files that are lost, and the nodes whose cached pages may be of other bytes. Any other node is stale, and the kernel unmounts what is mounted on it.
-func Revive(core vfs.Heir, names []Name, files []File, seamless bool) (lost map[vfs.Handle]bool, changed map[vfs.Node]bool) {
+func Revive(core vfs.Heir, names []Name, files []File, seamless, keepsLocks bool) (lost map[vfs.Handle]bool, changed map[vfs.Node]bool) {
 	byNode := make(map[vfs.Node]*Name, len(names))
 	for i := range names {
 		byNode[names[i].Node] = &names[i]
@@ -50,15 +50,9 @@ func Revive(core vfs.Heir, names []Name, files []File, seamless bool) (lost map[
 		}
 		return lives[node]
 	}
-	lost = map[vfs.Handle]bool{}
-	for _, f := range files {
-		lost[f.Handle] = true
-	}
-	for _, f := range mayGoOn(files, seamless) {
-		if revive(f.Node) && core.Reopen(f.Handle, f.Node, f.Opener, f.Flags&^(os.O_CREATE|os.O_EXCL|os.O_TRUNC)) == nil {
-			delete(lost, f.Handle)
-		}
-	}
+	lost = goOn(files, seamless, keepsLocks, func(f File) bool {
+		return revive(f.Node) && core.Reopen(f.Handle, f.Node, f.Opener, f.Flags&^(os.O_CREATE|os.O_EXCL|os.O_TRUNC)) == nil
+	})
 	hasLost := map[vfs.Node]bool{}
 	for _, f := range files {
 		hasLost[f.Node] = hasLost[f.Node] || lost[f.Handle]
