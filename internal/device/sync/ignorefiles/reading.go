@@ -13,7 +13,11 @@ import (
 	"vouch/internal/wire"
 )
 
-const readPatience = 5 * time.Second
+const (
+	readPatience = 5 * time.Second
+	// youth is longer than a new file waits for its copier.
+	youth = 2 * time.Minute
+)
 
 // SavedAt returns the entry of a file of patterns, or none if there is nothing to read.
 func SavedAt(r tree.Reader, f *tree.Folder, place *wire.Place) tree.File {
@@ -62,6 +66,9 @@ func (b *Book) load(r *rulesFile) {
 	rivals, rivalState, rivalErr := b.readRivals(r) // First, so that a draft which ends meanwhile is not missed.
 	text, read, err := ReadPatterns(b.core, f, r.place)
 	rules, parseErr := r.parse(text)
+	if err == nil && parseErr == nil {
+		b.judgeBefore(r, rules)
+	}
 	b.core.Locked(func() {
 		b.core.Announce()
 		defer b.reviewTurns(r)
@@ -82,4 +89,23 @@ func (b *Book) load(r *rulesFile) {
 		}
 		b.Retry()
 	})
+}
+
+// judgeBefore has rules that are about to be replaced keep the new files that came ahead of them, and are still waiting. The core is not locked.
+func (b *Book) judgeBefore(r *rulesFile, next *ignore.Rules) {
+	var isDue bool
+	b.core.Locked(func() {
+		now := b.now()
+		isDue = now.Sub(r.rules.Since) < youth && len(r.rules.Then(next, now).Former) > 0 && next.Text() != r.rules.Current.Text()
+	})
+	judge := func(e tree.File) {
+		if e.Exists() && !e.Ignored && b.IsRuledOut(e) {
+			b.core.Revisit(e.Key)
+		}
+	}
+	if isDue && r.isTop() {
+		b.core.EachBusy(r.directory.Folder, judge)
+	} else if isDue {
+		b.core.EachBeneath(r.directory, judge)
+	}
 }
