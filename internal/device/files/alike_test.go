@@ -1,13 +1,10 @@
 package files_test
 
 import (
-	"errors"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"vouch/internal/testbed/known"
 )
 
 // Files of one size are common: frames, pages, keys.
@@ -20,13 +17,29 @@ func TestADeletionIsNotTakenForAMoveToAFileThatHasOnlyItsSize(t *testing.T) {
 		m.program().remove("job/aframe")
 		m.program().write("DONE", "deleted")
 		time.Sleep(time.Minute)
-		var fault error
-		if shown := colleague.tree(); shown["DONE"] != "" && shown["job/aframe"] != "" {
-			fault = errors.New("the marker shows beside the deleted file")
-		}
-		known.Fails(t, "beside the deleted file", fault)
+		require.Equal(t, tree{"DONE": "deleted", "job": "/"}, colleague.plainTree())
 		other.close()
 		time.Sleep(time.Minute)
 		require.Equal(t, tree{"DONE": "deleted", "job": "/"}, colleague.plainTree())
 	})
+}
+
+func TestADeletionAwaitsAnOpenCopyThatItsReaderWritesOrThatHasItsName(t *testing.T) {
+	for _, name := range []string{"aframe", "other"} {
+		inBubble(t, func(t *testing.T, s *servers) {
+			m, colleague := s.moverOf("aframe")
+			m.archiveIsOpen.Store(true)
+			reader, writer := m.program(), m.program()
+			if name != "aframe" {
+				writer = reader
+			}
+			copied := writer.open("../archive/"+name, overwrite).write(reader.read("job/aframe")).sync()
+			m.program().remove("job/aframe")
+			time.Sleep(time.Minute)
+			require.Contains(t, colleague.plainTree(), "job/aframe")
+			copied.close()
+			time.Sleep(time.Minute)
+			require.Equal(t, tree{"job": "/"}, colleague.plainTree())
+		})
+	}
 }

@@ -8,6 +8,7 @@ import (
 
 	"vouch/internal/device/rules/finished"
 	"vouch/internal/device/rules/held"
+	"vouch/internal/device/tree"
 	"vouch/internal/device/vfs"
 )
 
@@ -141,4 +142,14 @@ func (w *Draft) endRefused() {
 		w.Failure = w.refused[0].reason
 	}
 	w.refused = nil
+}
+
+// IsOpenToOthers is as in moving.Moves. A run that is unknown may be any.
+func (j *Judge) IsOpenToOthers(k tree.Key, run uint64) bool {
+	n := j.core.InodeOf(k)
+	isOpen := func(h *Handle) bool { return h.Wrote && !h.closed }
+	return run != 0 && n != nil && n.Draft() != nil && anyOf(n.Handles(), isOpen) && !slices.ContainsFunc(n.Draft().writers, func(p Process) bool {
+		writer := j.Program(p).Run()
+		return writer == 0 || writer == run
+	})
 }

@@ -131,6 +131,9 @@ func (m Moves) tieToReads(e tree.File, run uint64) {
 			continue
 		}
 		for _, read := range m.Core.State(f).reads.take(saved, xxh3.Hash(e.Place.Name), run) {
+			if saved.Sum == 0 && read.name != xxh3.Hash(e.Place.Name) && m.IsOpenToOthers(e.Key, read.run) {
+				continue // Only its size speaks for it, and that of a growing file passes through all.
+			}
 			original := m.Core.Get(f.Key(read.file))
 			r := record{Copied: read.version, Copier: read.run, BeganNs: read.atNs, IsUnsure: true, IsUnsent: true}
 			if (original.Exists() || original.GetAgreed() != nil) && m.isRecent(read.atNs) && m.isBetter(original, e, r) {

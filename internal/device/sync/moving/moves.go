@@ -95,6 +95,8 @@ type Moves struct {
 	Tables
 	Device string
 	Tick   func() int64 // As in Stored.ArrivedNs.
+	// IsOpenToOthers reports a draft that is still being written, and to which some run has added nothing.
+	IsOpenToOthers func(k tree.Key, run uint64) bool
 }
 
 func (m Moves) isIdle() bool { return len(m.Core.Folders()) < 2 }
