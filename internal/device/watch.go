@@ -21,6 +21,8 @@ func (d *Device) serveWatch(ctx context.Context, path string, stream *socket.Str
 			return false, err
 		}
 	}
+	release, _ := d.core.HoldNames(ctx, path) // Offline, they come once it connects.
+	defer release()
 	batches := gob.NewEncoder(stream)
 	return false, d.follow(ctx, path, func(batch []watch.Change) error { return batches.Encode(batch) })
 }

@@ -249,14 +249,16 @@ func (x *SnapshotRequest) GetPage() []byte {
 
 type SnapshotReply struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Cursor        *Cursor                `protobuf:"bytes,1,opt,name=cursor,proto3" json:"cursor,omitempty"`                     // The same on every page.
-	Revisions     []*Revision            `protobuf:"bytes,2,rep,name=revisions,proto3" json:"revisions,omitempty"`               // A child may come before its directory.
-	NextPage      []byte                 `protobuf:"bytes,3,opt,name=next_page,json=nextPage,proto3" json:"next_page,omitempty"` // Empty on the last page.
-	Expired       *Cursor                `protobuf:"bytes,4,opt,name=expired,proto3" json:"expired,omitempty"`                   // The log is whole after this position.
-	Forks         []*Fork                `protobuf:"bytes,90,rep,name=forks,proto3" json:"forks,omitempty"`                      // Oldest first.
-	Purges        []*Purge               `protobuf:"bytes,110,rep,name=purges,proto3" json:"purges,omitempty"`                   // On the first page: all of the folder's.
-	Undoings      []*Undoing             `protobuf:"bytes,150,rep,name=undoings,proto3" json:"undoings,omitempty"`               // Likewise, oldest first.
-	Recalled      uint64                 `protobuf:"varint,190,opt,name=recalled,proto3" json:"recalled,omitempty"`              // As in FolderState.
+	Cursor        *Cursor                `protobuf:"bytes,1,opt,name=cursor,proto3" json:"cursor,omitempty"`                          // The same on every page.
+	Revisions     []*Revision            `protobuf:"bytes,2,rep,name=revisions,proto3" json:"revisions,omitempty"`                    // A child may come before its directory.
+	NextPage      []byte                 `protobuf:"bytes,3,opt,name=next_page,json=nextPage,proto3" json:"next_page,omitempty"`      // Empty on the last page.
+	Expired       *Cursor                `protobuf:"bytes,4,opt,name=expired,proto3" json:"expired,omitempty"`                        // The log is whole after this position.
+	Forks         []*Fork                `protobuf:"bytes,90,rep,name=forks,proto3" json:"forks,omitempty"`                           // Oldest first.
+	Purges        []*Purge               `protobuf:"bytes,110,rep,name=purges,proto3" json:"purges,omitempty"`                        // On the first page: all of the folder's.
+	Undoings      []*Undoing             `protobuf:"bytes,150,rep,name=undoings,proto3" json:"undoings,omitempty"`                    // Likewise, oldest first.
+	Recalled      uint64                 `protobuf:"varint,190,opt,name=recalled,proto3" json:"recalled,omitempty"`                   // As in FolderState.
+	Files         uint64                 `protobuf:"varint,60,opt,name=files,proto3" json:"files,omitempty"`                          // On the first page: about how many files and links the folder has,
+	FileBytes     uint64                 `protobuf:"varint,61,opt,name=file_bytes,json=fileBytes,proto3" json:"file_bytes,omitempty"` // and their sizes.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -343,6 +345,20 @@ func (x *SnapshotReply) GetUndoings() []*Undoing {
 func (x *SnapshotReply) GetRecalled() uint64 {
 	if x != nil {
 		return x.Recalled
+	}
+	return 0
+}
+
+func (x *SnapshotReply) GetFiles() uint64 {
+	if x != nil {
+		return x.Files
+	}
+	return 0
+}
+
+func (x *SnapshotReply) GetFileBytes() uint64 {
+	if x != nil {
+		return x.FileBytes
 	}
 	return 0
 }
@@ -1242,7 +1258,7 @@ const file_folder_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\v2\x12.vouch.LockSummaryR\x05value:\x028\x01\"=\n" +
 	"\x0fSnapshotRequest\x12\x16\n" +
 	"\x06folder\x18\x01 \x01(\x04R\x06folder\x12\x12\n" +
-	"\x04page\x18\x02 \x01(\fR\x04page\"\xbe\x02\n" +
+	"\x04page\x18\x02 \x01(\fR\x04page\"\xf3\x02\n" +
 	"\rSnapshotReply\x12%\n" +
 	"\x06cursor\x18\x01 \x01(\v2\r.vouch.CursorR\x06cursor\x12-\n" +
 	"\trevisions\x18\x02 \x03(\v2\x0f.vouch.RevisionR\trevisions\x12\x1b\n" +
@@ -1251,7 +1267,10 @@ const file_folder_proto_rawDesc = "" +
 	"\x05forks\x18Z \x03(\v2\v.vouch.ForkR\x05forks\x12$\n" +
 	"\x06purges\x18n \x03(\v2\f.vouch.PurgeR\x06purges\x12+\n" +
 	"\bundoings\x18\x96\x01 \x03(\v2\x0e.vouch.UndoingR\bundoings\x12\x1b\n" +
-	"\brecalled\x18\xbe\x01 \x01(\x04R\brecalled\"\xcd\x01\n" +
+	"\brecalled\x18\xbe\x01 \x01(\x04R\brecalled\x12\x14\n" +
+	"\x05files\x18< \x01(\x04R\x05files\x12\x1d\n" +
+	"\n" +
+	"file_bytes\x18= \x01(\x04R\tfileBytes\"\xcd\x01\n" +
 	"\aUndoing\x12\x16\n" +
 	"\x06folder\x18\x01 \x01(\x04R\x06folder\x12\x18\n" +
 	"\athrough\x18\x02 \x01(\x04R\athrough\x12\x1f\n" +

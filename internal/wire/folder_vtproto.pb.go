@@ -113,6 +113,8 @@ func (m *SnapshotReply) CloneVT() *SnapshotReply {
 	r.Cursor = m.Cursor.CloneVT()
 	r.Expired = m.Expired.CloneVT()
 	r.Recalled = m.Recalled
+	r.Files = m.Files
+	r.FileBytes = m.FileBytes
 	if rhs := m.Revisions; rhs != nil {
 		tmpContainer := make([]*Revision, len(rhs))
 		for k, v := range rhs {
@@ -641,6 +643,12 @@ func (this *SnapshotReply) EqualVT(that *SnapshotReply) bool {
 		return false
 	}
 	if !this.Expired.EqualVT(that.Expired) {
+		return false
+	}
+	if this.Files != that.Files {
+		return false
+	}
+	if this.FileBytes != that.FileBytes {
 		return false
 	}
 	if len(this.Forks) != len(that.Forks) {
@@ -1471,6 +1479,20 @@ func (m *SnapshotReply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			i--
 			dAtA[i] = 0xd2
 		}
+	}
+	if m.FileBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FileBytes))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xe8
+	}
+	if m.Files != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Files))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xe0
 	}
 	if m.Expired != nil {
 		size, err := m.Expired.MarshalToSizedBufferVT(dAtA[:i])
@@ -2480,6 +2502,12 @@ func (m *SnapshotReply) SizeVT() (n int) {
 	if m.Expired != nil {
 		l = m.Expired.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Files != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Files))
+	}
+	if m.FileBytes != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.FileBytes))
 	}
 	if len(m.Forks) > 0 {
 		for _, e := range m.Forks {
@@ -3540,6 +3568,44 @@ func (m *SnapshotReply) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 60:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Files", wireType)
+			}
+			m.Files = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Files |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 61:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FileBytes", wireType)
+			}
+			m.FileBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FileBytes |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 90:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Forks", wireType)
@@ -6656,6 +6722,44 @@ func (m *SnapshotReply) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 60:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Files", wireType)
+			}
+			m.Files = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Files |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 61:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FileBytes", wireType)
+			}
+			m.FileBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FileBytes |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 90:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Forks", wireType)

@@ -341,13 +341,15 @@ type PastRequest struct {
 	Folder uint64                 `protobuf:"varint,1,opt,name=folder,proto3" json:"folder,omitempty"`
 	At     *Cursor                `protobuf:"bytes,2,opt,name=at,proto3" json:"at,omitempty"`
 	// Without at: a label, or else a time. With neither, the end of the log.
-	Label         string `protobuf:"bytes,3,opt,name=label,proto3" json:"label,omitempty"`
-	TimeNs        *int64 `protobuf:"fixed64,4,opt,name=time_ns,json=timeNs,proto3,oneof" json:"time_ns,omitempty"`
-	Directory     uint64 `protobuf:"fixed64,5,opt,name=directory,proto3" json:"directory,omitempty"`
-	Name          []byte `protobuf:"bytes,6,opt,name=name,proto3" json:"name,omitempty"`
-	List          bool   `protobuf:"varint,7,opt,name=list,proto3" json:"list,omitempty"`
-	After         []byte `protobuf:"bytes,8,opt,name=after,proto3" json:"after,omitempty"` // Empty at first, then the last reply's next.
-	Limit         uint32 `protobuf:"varint,9,opt,name=limit,proto3" json:"limit,omitempty"`
+	Label     string `protobuf:"bytes,3,opt,name=label,proto3" json:"label,omitempty"`
+	TimeNs    *int64 `protobuf:"fixed64,4,opt,name=time_ns,json=timeNs,proto3,oneof" json:"time_ns,omitempty"`
+	Directory uint64 `protobuf:"fixed64,5,opt,name=directory,proto3" json:"directory,omitempty"`
+	Name      []byte `protobuf:"bytes,6,opt,name=name,proto3" json:"name,omitempty"`
+	List      bool   `protobuf:"varint,7,opt,name=list,proto3" json:"list,omitempty"`
+	After     []byte `protobuf:"bytes,8,opt,name=after,proto3" json:"after,omitempty"` // Empty at first, then the last reply's next.
+	Limit     uint32 `protobuf:"varint,9,opt,name=limit,proto3" json:"limit,omitempty"`
+	// If set, the reply is the way to the directory instead: it and each above it, and the files in those and the root that have these names.
+	WayWith       []string `protobuf:"bytes,60,rep,name=way_with,json=wayWith,proto3" json:"way_with,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -445,6 +447,13 @@ func (x *PastRequest) GetLimit() uint32 {
 	return 0
 }
 
+func (x *PastRequest) GetWayWith() []string {
+	if x != nil {
+		return x.WayWith
+	}
+	return nil
+}
+
 type PastReply struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	At            *Cursor                `protobuf:"bytes,1,opt,name=at,proto3" json:"at,omitempty"`
@@ -540,7 +549,7 @@ const file_past_proto_rawDesc = "" +
 	"\rLabelsRequest\x12\x16\n" +
 	"\x06folder\x18\x01 \x01(\x04R\x06folder\"(\n" +
 	"\x06Labels\x12\x1e\n" +
-	"\x03all\x18\x01 \x03(\v2\f.vouch.LabelR\x03all\"\xf6\x01\n" +
+	"\x03all\x18\x01 \x03(\v2\f.vouch.LabelR\x03all\"\x91\x02\n" +
 	"\vPastRequest\x12\x16\n" +
 	"\x06folder\x18\x01 \x01(\x04R\x06folder\x12\x1d\n" +
 	"\x02at\x18\x02 \x01(\v2\r.vouch.CursorR\x02at\x12\x14\n" +
@@ -550,7 +559,8 @@ const file_past_proto_rawDesc = "" +
 	"\x04name\x18\x06 \x01(\fR\x04name\x12\x12\n" +
 	"\x04list\x18\a \x01(\bR\x04list\x12\x14\n" +
 	"\x05after\x18\b \x01(\fR\x05after\x12\x14\n" +
-	"\x05limit\x18\t \x01(\rR\x05limitB\n" +
+	"\x05limit\x18\t \x01(\rR\x05limit\x12\x19\n" +
+	"\bway_with\x18< \x03(\tR\awayWithB\n" +
 	"\n" +
 	"\b_time_ns\"\x85\x01\n" +
 	"\tPastReply\x12\x1d\n" +

@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"crypto/rand"
+	"encoding/binary"
 	"fmt"
 	"slices"
 	"strconv"
@@ -21,38 +22,40 @@ import (
 const filesPerDirectory = 1000
 
 // fill commits files straight to the servers, with a device's credentials.
-func fill(ctx context.Context, state string, count int) error {
+func fill(ctx context.Context, state, name string, count int) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	client, folder, err := connect(ctx, state)
+	client, folder, err := connect(ctx, state, name)
 	if err != nil {
 		return err
 	}
-	var directories, members []*wire.Op
-	blocks := map[wire.Hash][]byte{}
 	create := func(kind wire.Kind, directory uint64, name string) *wire.Op {
 		op := &wire.Op{
-			Id: make([]byte, wire.IDSize), File: uint64(2 + len(directories) + len(members)), Kind: kind,
+			Id: make([]byte, wire.IDSize), Kind: kind,
 			Place:      &wire.Place{Directory: directory, Name: []byte(name)},
 			Attributes: &wire.Attributes{Mode: 0o755, MtimeNs: time.Now().UnixNano()},
 		}
 		rand.Read(op.Id)
+		op.File = binary.BigEndian.Uint64(op.Id) | 2
 		return op
 	}
-	for name, size := "wide", count/10; len(members) < count; name, size = fmt.Sprint("d", len(directories)-1), filesPerDirectory {
+	var commits errgroup.Group
+	commits.SetLimit(8)
+	made := 0
+	for n, name, size := 0, "wide", count/10; made < count; n, name, size = n+1, fmt.Sprint("d", n), filesPerDirectory {
 		directory := create(wire.Kind_DIRECTORY, wire.RootDirectory, name)
-		directories = append(directories, directory)
-		for i := range min(size, count-len(members)) {
-			op, data := create(wire.Kind_FILE, directory.File, strconv.Itoa(i)), fmt.Appendln(nil, "file", len(members))
-			hash := wire.Sum(data)
-			op.Content, blocks[hash] = &wire.Content{Size: uint64(len(data)), Hashes: hash[:]}, data
-			members = append(members, op)
+		if _, err := syncer.Commit(ctx, client, syncer.Batch{Folder: folder, Ops: []*wire.Op{directory}}); err != nil {
+			return err
 		}
-	}
-	for _, ops := range [][]*wire.Op{directories, members} {
-		var commits errgroup.Group
-		commits.SetLimit(4)
-		for batch := range slices.Chunk(ops, wire.MaxCommitOps) {
+		size = min(size, count-made)
+		for first := 0; first < size; first += wire.MaxCommitOps {
+			var batch []*wire.Op
+			blocks := map[wire.Hash][]byte{}
+			for i := first; i < min(size, first+wire.MaxCommitOps); i++ {
+				op, data := create(wire.Kind_FILE, directory.File, strconv.Itoa(i)), fmt.Appendln(nil, "file", made+i)
+				hash := wire.Sum(data)
+				op.Content, blocks[hash], batch = &wire.Content{Size: uint64(len(data)), Hashes: hash[:]}, data, append(batch, op)
+			}
 			commits.Go(func() error {
 				_, err := syncer.Commit(ctx, client, syncer.Batch{
 					Folder: folder, Ops: batch, Read: func(hash wire.Hash) ([]byte, error) { return blocks[hash], nil },
@@ -60,14 +63,12 @@ func fill(ctx context.Context, state string, count int) error {
 				return err
 			})
 		}
-		if err := commits.Wait(); err != nil {
-			return err
-		}
+		made += size
 	}
-	return nil
+	return commits.Wait()
 }
 
-func connect(ctx context.Context, state string) (client *link.Client, folder uint64, err error) {
+func connect(ctx context.Context, state, name string) (client *link.Client, folder uint64, err error) {
 	settings, err := device.LoadSettings(state)
 	if err != nil {
 		return nil, 0, err
@@ -86,7 +87,8 @@ func connect(ctx context.Context, state string) (client *link.Client, folder uin
 	go client.Run(ctx)
 	select {
 	case welcome := <-welcomes:
-		return client, welcome.Grants[0].Folder.Id, nil
+		at := slices.IndexFunc(welcome.Grants, func(g *wire.Grant) bool { return g.Folder.Name == name })
+		return client, welcome.Grants[at].Folder.Id, nil
 	case <-ctx.Done():
 		return nil, 0, ctx.Err()
 	}

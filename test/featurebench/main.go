@@ -2,6 +2,7 @@
 // line, in a folder of a given size. A tenth of its files are in one directory.
 //
 //	go run ./test/featurebench -files 1000000
+//	go run ./test/featurebench -files 5000000 -joins 3
 package main
 
 import (
@@ -18,7 +19,11 @@ import (
 	"vouch/test/benchkit"
 )
 
-var files = flag.Int("files", 10_000, "how many files the folder holds; at least 2000")
+var (
+	files = flag.Int("files", 10_000, "how many files the folder holds; at least 2000")
+	joins = flag.Int("joins", 0, "if set, time only so many devices' joining of it")
+	built = flag.String("program", "", "the `vouch` to measure, if not this checkout's")
+)
 
 // steps run in order, in the folder. Each fails if its answer is wrong.
 var steps = [][2]string{
@@ -52,14 +57,21 @@ func main() { benchkit.Main("featurebench", run) }
 
 func run(ctx context.Context, root string) error {
 	program := filepath.Join(root, "vouch")
-	if err := demo.Build(program, false); err != nil {
+	if *built != "" {
+		if err := os.Symlink(*built, program); err != nil {
+			return err
+		}
+	} else if err := demo.Build(program, false); err != nil {
 		return err
 	}
-	cluster, err := demo.Launch(ctx, demo.Config{Program: program, Dir: filepath.Join(root, "demo"), Devices: 1})
+	cluster, err := demo.Launch(ctx, demo.Config{Program: program, Dir: filepath.Join(root, "demo"), Devices: 1 + *joins})
 	if err != nil {
 		return err
 	}
 	defer cluster.Stop()
+	if *joins > 0 {
+		return timeJoins(ctx, program, cluster)
+	}
 	device := cluster.Devices[0]
 	env := append(os.Environ(), "PATH="+root+":"+os.Getenv("PATH"), fmt.Sprint("FILES=", *files), fmt.Sprint("WIDE=", *files/10))
 	script := func(text string) error {
@@ -73,7 +85,7 @@ func run(ctx context.Context, root string) error {
 	if err := script(`vouch pause; vouch evict .`); err != nil {
 		return err
 	}
-	if err := fill(ctx, device.State, *files); err != nil {
+	if err := fill(ctx, device.State, demo.Folder, *files); err != nil {
 		return err
 	}
 	env = append(env, "FILLED="+time.Now().Format(time.RFC3339Nano))

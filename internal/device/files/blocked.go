@@ -1,6 +1,7 @@
 package files
 
 import (
+	"vouch/internal/device/rules/order"
 	"vouch/internal/device/rules/sharing"
 	"vouch/internal/wire"
 )
@@ -82,22 +83,15 @@ func (c *Core) block(e *file, blocker uint64, byName bool) {
 		return // No circle, and a long chain is spared a search for each of its files.
 	}
 
-	var inTheWay uint64
-	for range len(c.incoming) {
-		if behind.byName {
-			inTheWay = behind.blocker
+	waitOf := func(id uint64) (uint64, bool) {
+		behind := c.incoming[key{e.folder, id}]
+		return behind.blocker, behind.byName
+	}
+	if inTheWay := order.InTheWay(e.id, len(c.incoming), waitOf); inTheWay != 0 {
+		if occupant := c.get(key{e.folder, inTheWay}); occupant.exists() {
+			c.displace(occupant)
 		}
-		if behind.blocker == e.id && inTheWay != 0 {
-			if occupant := c.get(key{e.folder, inTheWay}); occupant.exists() {
-				c.displace(occupant)
-			}
-			c.again = append(c.again, e)
-			return
-		}
-		if behind.blocker == 0 || behind.blocker == e.id {
-			return
-		}
-		behind = c.incoming[key{e.folder, behind.blocker}]
+		c.again = append(c.again, e)
 	}
 }
 

@@ -2,22 +2,14 @@ package files
 
 import (
 	"context"
-	"time"
 
-	"vouch/internal/device/rules/ignore"
-	"vouch/internal/device/store/content"
 	"vouch/internal/device/sync/ignorefiles"
+	"vouch/internal/device/tree"
 	"vouch/internal/wire"
 )
 
 // A colleague may add a rule while this device is away. So after a start, a pause or an
 // outage, a new file leaves only once its folder's log has been read, and the rules in it.
-
-// A device gives up reading a log that stands still or is very long, which its own queue may be the cause of. It outwaits an outage.
-const (
-	catchUpPatience = 30 * time.Second
-	longestCatchUp  = 10 * time.Minute
-)
 
 // fallBehind runs as the device goes offline. The syncer asks for no commit until it is back.
 func (c *Core) fallBehind() {
@@ -72,52 +64,16 @@ func (c *Core) beginCatchUp(f *folder) {
 // hearRules returns once the rules that the servers have now are in force, or it has given up.
 func (c *Core) hearRules(ctx context.Context, f *folder) {
 	heads, err := c.heads(ctx, scope{covers: func(other *folder) bool { return other == f }})
-	reading, cancel := context.WithTimeout(ctx, longestCatchUp)
-	defer cancel()
-	patiently := func(step func(context.Context) error) error {
-		ctx, cancel := context.WithTimeout(reading, catchUpPatience)
-		defer cancel()
-		return step(ctx)
+	if err != nil {
+		return
 	}
-	var seq uint64
-	var paged time.Time
-	for done := false; err == nil && !done; {
-		err = patiently(func(ctx context.Context) error {
-			return c.until(ctx, func() bool {
-				// A rebuild waits for the queue, and takes nothing back from it.
-				done = f.Rebuilding || hasLearned(heads)
-				learned := min(f.Cursor.GetSeq(), heads[f])
-				moved := learned != seq || !c.rebuilder.LastProgress().Equal(paged)
-				seq, paged = learned, c.rebuilder.LastProgress()
-				return done || moved
-			})
-		})
-	}
-	areRead := func() bool { return f.Rebuilding || c.isOffline(f) || !c.rules.AreAwaited(f.shared()) }
-	if err == nil && c.until(ctx, areRead) == nil {
-		c.heedUnshownRules(ctx, f)
-	}
-}
-
-// heedUnshownRules applies to the queue those rules that can arrive only after it, since it changes their file or their directory.
-func (c *Core) heedUnshownRules(ctx context.Context, f *folder) {
-	ctx, cancel := context.WithTimeout(ctx, catchUpPatience)
-	defer cancel()
-	var unshown []*wire.Revision
-	c.locked(func() {
-		for k := range c.incoming {
-			if k.folder != f {
-				continue
+	c.rules.CatchUp(ctx, f.shared(), ignorefiles.Following{
+		Head: heads[f], Device: c.cfg.Device, Paged: c.rebuilder.LastProgress, Fetch: c.supply.Fetch,
+		HasLearned: func() bool { return hasLearned(heads) }, IsOffline: func() bool { return c.isOffline(f) },
+		Behind: func(visit func(tree.Key)) {
+			for k := range c.incoming {
+				visit(k.shared())
 			}
-			if r := c.peek(k).GetRemote(); ignorefiles.IsFileAt(r.GetPlace()) && r.Content.GetSize() > 0 && r.Content.Size <= ignore.MaxBytes && r.Device != c.cfg.Device {
-				unshown = append(unshown, r)
-			}
-		}
+		},
 	})
-	for _, r := range unshown {
-		text, err := c.supply.Fetch(ctx, content.Name{Folder: f.Id, File: r.File}, r.Content.BlockHash(0), int(r.Content.Size))
-		if err == nil {
-			c.locked(func() { c.rules.Heed(f.shared().Key(r.Place.Directory), text) })
-		}
-	}
 }

@@ -63,7 +63,7 @@ func (c *Core) nextStep(e *file) plan.Step {
 	onlyEdits := moved && order.OnlyEdit(c.queued[e.key], (*op).request)
 	succeeds := e.Place == nil && c.handed[spotOf(e.folder, e.Remote.GetPlace())] != nil // It takes the name even offline.
 	return plan.Incoming(e.Entry, plan.Facts{
-		Queued: queued, OnlyEdits: onlyEdits, Offline: c.isOffline(e.folder) && !succeeds && !c.copying[e.key],
+		Queued: queued, OnlyEdits: onlyEdits, Offline: c.isOffline(e.folder) && !c.listing.IsQuiet(e.shared()) && !succeeds && !c.copying[e.key],
 		InUse: e.Kind == wire.Kind_FILE && e.Agreed != nil && (!queued || onlyEdits) && !e.ShowsRemote() && c.inUse(e),
 	})
 }
@@ -265,7 +265,7 @@ func (c *Core) absent(attributes *wire.Attributes, content *wire.Content) *entry
 
 // install shows the newest revision's content under a new inode.
 func (c *Core) install(e *file, stored *entry.Stored) {
-	revision := e.Remote
+	revision, isFirst := e.Remote, c.listing.IsFirstSight(e.view())
 	if e.Place == nil {
 		c.clearWay(e, e.Remote.Place)
 		if whole := c.handed[spotOf(e.folder, e.Remote.Place)]; whole != nil && stored.Coming {
@@ -276,7 +276,7 @@ func (c *Core) install(e *file, stored *entry.Stored) {
 		}
 		if e.folder.Rebuilding {
 			e.Lineage = ^e.id
-		} else if e.folder.Unlisted && e.Inode != 0 {
+		} else if isFirst && e.Inode != 0 {
 			e.Lineage = e.id
 		}
 	} else {
@@ -295,9 +295,9 @@ func (c *Core) install(e *file, stored *entry.Stored) {
 	c.stamp(e)
 	stored.Attributes = revision.Attributes
 	origin := c.intent.Arriving(e.view(), stored)
-	stored.Foreign, stored.BuiltOn, stored.ArrivedNs = origin.Foreign, origin.BuiltOn, origin.ArrivedNs
+	stored.Foreign, stored.BuiltOn, stored.ArrivedNs = origin.Foreign, origin.BuiltOn, c.listing.ArrivedNs(e.view(), origin.ArrivedNs)
 	e.Saved, e.Agreed = stored, &entry.Agreed{Parent: revision.Id, Place: e.Place}
-	if e.folder.Unlisted { // This index cannot say what the name had before, so the file never goes back to that.
+	if isFirst { // This index cannot say what the name had before, so the file never goes back to that.
 		order.NoteOpened(e.Entry, stored)
 	}
 	c.save(e)

@@ -79,6 +79,7 @@ func (c *Core) lookupLocked(directory Node, name string, again bool) (Attr, erro
 		c.awaitOpenable(directory, name)
 	}
 	c.awaitNames(c.folderOf(directory))
+	c.askFor(directory, name)
 	if e := c.fallbackAt(directory, name); e != nil {
 		return c.countLookup(c.fallbackNode(e)), nil
 	}

@@ -10,7 +10,7 @@ import (
 
 // Pin downloads a file or a tree and keeps it. If that cannot be done now, it stays pinned and arrives later.
 func (c *Core) Pin(ctx context.Context, path string, progress report.Progress) error {
-	return c.space.Pin(ctx, path, progress)
+	return c.listing.Pin(ctx, path, func() error { return c.space.Pin(ctx, path, progress) })
 }
 
 // Unpin lets the budget evict a file or a tree.
@@ -28,11 +28,11 @@ func (c *Core) Evict(path string, progress report.Progress) (freed int64, _ erro
 func (c *Core) Usage(path string) (space.Usage, error) { return c.space.Usage(path) }
 
 // SetBudget sets the most bytes of content to keep. Zero means as many as fit.
-func (c *Core) SetBudget(bytes int64) { c.space.SetBudget(bytes) }
+func (c *Core) SetBudget(bytes int64) { c.space.SetBudget(bytes); c.locked(c.listing.Rescan) }
 
 func (c *Core) keepOf(e *file) entry.Keep { return c.space.KeepOf(e.view()) }
 
 // onDemand reports whether a remote revision is kept on demand. If not, the room for it is taken.
 func (c *Core) onDemand(e *file) bool {
-	return !isRulesFile(e.Remote.Place) && c.space.OnDemand(e.view())
+	return !isRulesFile(e.Remote.Place) && (c.listing.IsBystander(e.view()) || c.space.OnDemand(e.view()))
 }

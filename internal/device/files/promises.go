@@ -23,7 +23,7 @@ func (c *Core) Foresee(directory Node) (foreseen vfs.Foreseen, ok bool) {
 		}
 	}
 	f := e.folder
-	if !f.Writer || c.namesUnknown(f) || f.names+names > MaxNames || c.depth(e) > levels || c.isUnsynced(listingOf(f, e.id)) ||
+	if !f.Writer || c.namesUnknown(f) || !c.listing.IsListed(e.shared()) || f.names+names > MaxNames || c.depth(e) > levels || c.isUnsynced(listingOf(f, e.id)) ||
 		len(f.vacated[e.id])+len(f.kept)+len(c.fallbacksIn(e))+f.locks.LenIn(e.id) > 0 || !f.detours.IsEmpty() {
 		return foreseen, false
 	}

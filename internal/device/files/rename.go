@@ -19,6 +19,8 @@ func (c *Core) Rename(p Process, from Node, fromName string, to Node, toName str
 	defer c.unlock()
 	if from == Root {
 		return syscall.EPERM
+	} else if err := c.awaitNamesToMove(from, fromName, to, toName); err != nil {
+		return err
 	}
 	stumps := c.stumpsInRename(from, fromName, to, toName, mode)
 	if c.fallbackAt(from, fromName) != nil {

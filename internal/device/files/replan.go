@@ -8,6 +8,7 @@ import (
 	"vouch/internal/device/rules/entry"
 	"vouch/internal/device/rules/outbox"
 	"vouch/internal/device/rules/resend"
+	"vouch/internal/device/sync/ignorefiles"
 	"vouch/internal/wire"
 )
 
@@ -33,7 +34,7 @@ func (o *op) replacesContent() bool { return o.savesContent() || o.Op.Verb == wi
 // withdrawResent takes back the ops that were queued for a history which is now lost as well.
 // Their files stand as they did before that, so the next plan is made from the work itself.
 func (c *Core) withdrawResent(f *folder) error {
-	ctx, cancel := context.WithTimeout(c.ctx, catchUpPatience)
+	ctx, cancel := context.WithTimeout(c.ctx, ignorefiles.CatchUpPatience)
 	defer cancel()
 	if err := c.await(ctx, func() bool {
 		return !slices.ContainsFunc(f.queue.Front(), func(o *op) bool { return o.Resent != nil && o.State == outbox.Sent })

@@ -2,6 +2,7 @@ package files_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
@@ -404,6 +405,8 @@ func (m *member) follow(ctx context.Context, core *files.Core) {
 			m.travel()
 			if err := core.Learn(update.CloneVT()); err != nil && strings.Contains(err.Error(), "another history") {
 				m.follow(ctx, core)
+				return
+			} else if errors.Is(err, errOffline) { // A sparse folder had a question to ask.
 				return
 			} else if err != nil {
 				m.t.Errorf("%s: learn: %v", m.name, err)

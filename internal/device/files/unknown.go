@@ -6,6 +6,7 @@ import (
 	"syscall"
 	"time"
 
+	"vouch/internal/device/tree"
 	"vouch/internal/device/upkeep/wipe"
 	"vouch/internal/wire"
 )
@@ -96,7 +97,10 @@ func (c *Core) findKnown(name string) (*file, error) {
 		}
 		c.awaitNames(f)
 	}
-	return c.walk(name, c.knownAt)
+	return c.walk(name, func(f *folder, place *wire.Place) (*file, error) {
+		c.listing.AwaitName(f.shared(), place)
+		return c.knownAt(f, place)
+	})
 }
 
 // knownAt returns the entry that has a place, or why there is none.
@@ -106,8 +110,18 @@ func (c *Core) knownAt(f *folder, place *wire.Place) (*file, error) {
 	}
 	if e := c.at(f, place); e != nil {
 		return e, nil
+	} else if !c.listing.IsAbsent(f.shared(), place) {
+		return nil, errUnknown
 	}
 	return nil, syscall.ENOENT
+}
+
+// askFor returns the entry that has a name in a sparse folder, once that is known. The core may be unlocked meanwhile.
+func (c *Core) askFor(directory Node, name string) tree.File {
+	if parent, err := c.directory(directory); err == nil {
+		return c.listing.AwaitName(parent.folder.shared(), placeIn(parent.id, name))
+	}
+	return tree.File{}
 }
 
 func (c *Core) checkKnown(f *folder, s spot) error {
@@ -126,6 +140,19 @@ func (c *Core) awaitListing(directory Node) error {
 	e, err := c.directory(directory)
 	if err != nil {
 		return err
+	} else if !c.listing.AwaitList(e.shared()) {
+		return errUnknown
 	}
 	return c.checkKnown(f, listingOf(f, e.id))
+}
+
+// awaitNamesToMove is for a rename. A directory that it replaces must be empty, and one that leaves sync takes all its files along.
+func (c *Core) awaitNamesToMove(from Node, fromName string, to Node, toName string) error {
+	c.listing.AwaitEmptiness(c.askFor(to, toName))
+	if e := c.askFor(from, fromName); e.Entry != nil && e.IsDir() {
+		if parent, place, err := c.target(to, toName); err == nil && parent.folder.shared() == e.Folder && c.rules.LeavesSync(e, place) && !c.listing.AwaitTree(e) {
+			return errUnknown
+		}
+	}
+	return nil
 }

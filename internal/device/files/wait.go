@@ -163,7 +163,7 @@ func hasLearned(heads map[*folder]uint64) bool {
 func (c *Core) reached(heads map[*folder]uint64, in scope) bool {
 	c.hearDamage()
 	resending := func(f *folder) bool { return in.covers(f) && f.isResending() && (f.queue.Held || !in.stuck(f)) }
-	if c.errands.Len() > 0 || c.rebuilder.HasWork() || c.rounds.MayLack() || !hasLearned(heads) || slices.ContainsFunc(c.all, resending) {
+	if c.errands.Len() > 0 || c.rebuilder.HasWork() || c.rounds.MayLack() || c.listing.IsBusy() || !hasLearned(heads) || slices.ContainsFunc(c.all, resending) {
 		return false
 	}
 	for k := range c.damaged {

@@ -32,6 +32,10 @@ func Past(r kv.Reader, request *wire.PastRequest) (_ *wire.PastReply, err error)
 		return nil, ErrDeparturesUnlisted
 	}
 	reply := &wire.PastReply{At: at, Purges: state.Usage.GetPurges()}
+	if len(request.WayWith) > 0 {
+		reply.Revisions = v.wayAt(at.Seq, request.Directory, request.WayWith[:min(len(request.WayWith), mostWayNames)], reply.Purges > 0)
+		return reply, nil
+	}
 	candidates := map[string][]uint64{}
 	if place := (&wire.Place{Directory: request.Directory, Name: request.Name}); request.List {
 		reply.Next = v.everNamedIn(request.Directory, request.After, int(min(cmp.Or(request.Limit, pageRevisions), pageRevisions)), candidates)
@@ -50,6 +54,34 @@ func Past(r kv.Reader, request *wire.PastRequest) (_ *wire.PastReply, err error)
 	}
 	reply.Revisions = p.revisions
 	return reply, nil
+}
+
+const mostWayNames = 4
+
+// wayAt returns a directory and those above it as of a position, with their files of some names. It is empty if that was no directory then.
+func (v view) wayAt(seq, directory uint64, names []string, mayBePurged bool) (way []*wire.Revision) {
+	for range wire.MaxDepth + 1 {
+		for _, name := range names {
+			if place := (&wire.Place{Directory: directory, Name: []byte(name)}); wire.CheckName(place.Name) != nil {
+				continue
+			} else if then := v.holderAt(seq, place, v.everNamed(place), mayBePurged); then != nil {
+				way = append(way, then)
+			}
+		}
+		if directory == wire.RootDirectory {
+			return way
+		}
+		file, node := v.node(directory)
+		if node == nil || !node.IsDirectory {
+			break
+		}
+		then := v.asOf(file, node, seq)
+		if then == nil || then.Deleted {
+			break
+		}
+		way, directory = append(way, then), then.Place.Directory
+	}
+	return nil
 }
 
 func (v view) position(state *wire.FolderState, request *wire.PastRequest) (*wire.Cursor, error) {

@@ -133,6 +133,7 @@ func Snapshot(r kv.Reader, request *wire.SnapshotRequest) (_ *wire.SnapshotReply
 	}
 	if len(request.Page) == 0 {
 		reply.Undoings, reply.Recalled = v.undoings(), state.Recalled
+		reply.Files, reply.FileBytes = state.Usage.GetFiles(), state.Usage.GetFileBytes()
 	}
 	var p page
 	nodes := 0

@@ -71,14 +71,14 @@ func (t *Teller) toldPath(f *tree.Folder, place *wire.Place) string {
 	return ""
 }
 
-// Saved must hear of every change to an entry, in the order in which they were made.
-func (t *Teller) Saved(e tree.File) {
+// Saved must hear of every change to an entry, in the order in which they were made. A quiet one is no news.
+func (t *Teller) Saved(e tree.File, isQuiet bool) {
 	if len(t.queues) == 0 || e.IsRoot() {
 		return
 	}
 	before, after := t.told(e.Key), StateOf(e.Entry)
 	verbs := Between(before, after, e.Kind)
-	if len(verbs) == 0 {
+	if len(verbs) == 0 || isQuiet {
 		if !after.isHollow || after.Place == nil { // It gets its last save back, which is no change.
 			t.states[e.Key] = after
 		}

@@ -76,8 +76,9 @@ type Config struct {
 	Device     string
 	EnrolledNs int64 // When it took its name, by the servers' clock.
 	Clock      clock.Clock
-	Contact    func() int64 // When the device was last connected, by the servers' clock.
-	Progress   func()       // Hears, with the core unlocked, that a snapshot is getting on.
+	Contact    func() int64        // When the device was last connected, by the servers' clock.
+	IsListing  func(tree.Key) bool // Reports a file that is being taken from a directory's listing.
+	Progress   func()              // Hears, with the core unlocked, that a snapshot is getting on.
 }
 
 // Keeper is what a device knows of the histories of its folders.

@@ -37,12 +37,12 @@ func (k *Keeper) rewindsOf(file tree.Key) resend.Work {
 	return resend.Decode(k.cfg.Index.Get(k.rewoundKey(file)))
 }
 
-// isOwn tells this device's revisions from those of an earlier holder of its name, which only a snapshot brings.
+// isOwn tells this device's revisions from those of an earlier holder of its name, which only a snapshot or a listing brings.
 // A sound index has a trace of every file that was changed here. Only a lost one goes by the time.
 func (k *Keeper) isOwn(e tree.File, revision *wire.Revision) bool {
 	f := e.Folder
 	return revision.Device == k.cfg.Device &&
-		(f.Taking == nil || f.Rebuilding && revision.TimeNs >= k.cfg.EnrolledNs || e.Remote != nil || k.core.IsQueued(e.Key) || k.core.IsQueued(f.Key(revision.ConflictOf)))
+		(f.Taking == nil && !k.cfg.IsListing(e.Key) || f.Rebuilding && revision.TimeNs >= k.cfg.EnrolledNs || e.Remote != nil || k.core.IsQueued(e.Key) || k.core.IsQueued(f.Key(revision.ConflictOf)))
 }
 
 // Learn runs before an entry takes a revision. If that was sent again, and brings back a file that this device

@@ -20,6 +20,11 @@ func (s *Keeper) KeepOf(e tree.File) entry.Keep {
 	return s.chosenFor(e)
 }
 
+// WouldKeep reports whether a folder of so many bytes would be downloaded whole, but for what is put on demand within it.
+func (s *Keeper) WouldKeep(f *tree.Folder, bytes uint64) bool {
+	return s.KeepOf(s.core.Get(f.Root())) != entry.Keep_ON_DEMAND && !s.starved() && (s.budget <= 0 || bytes <= uint64(s.budget))
+}
+
 // chosenFor returns the choice made for an entry, or for the nearest directory above it.
 func (s *Keeper) chosenFor(e tree.File) entry.Keep {
 	for depth := 0; e.Entry != nil && depth <= wire.MaxDepth; depth++ {

@@ -1,0 +1,31 @@
+package files
+
+import (
+	"context"
+
+	"vouch/internal/device/sync/listing"
+	"vouch/internal/device/tree"
+	"vouch/internal/wire"
+)
+
+const unlistedTable table = '&' // See listing.Config.
+
+// forListing is the core as a listing.Core.
+type forListing struct{ view }
+
+func (c *Core) newListing() *listing.Lister {
+	remote, _ := c.cfg.Remote.(listing.Remote)
+	return listing.New(listing.Config{Core: forListing{view{c}}, Space: c.space, Index: c.index, Table: tree.Table(unlistedTable), Device: c.cfg.Device, Remote: remote})
+}
+
+func (v forListing) Unlocked(work func())                  { v.c.unlocked(work) }
+func (v forListing) CanShow(f *tree.Folder) bool           { return v.c.takesArrivals(ownFolder(f)) }
+func (v forListing) SaveFolder(f *tree.Folder)             { v.c.saveFolder(ownFolder(f)) }
+func (v forListing) Take(f *tree.Folder, r *wire.Revision) { v.c.takeRemote(ownFolder(f), r) }
+func (v forListing) Show()                                 { v.c.drain() }
+func (v forListing) NoteProgress()                         { v.c.rebuilder.NoteProgress() }
+
+// HoldNames keeps all the names at a path known, as listing.Lister.Hold does.
+func (c *Core) HoldNames(ctx context.Context, path string) (release func(), _ error) {
+	return c.listing.Hold(ctx, path)
+}
