@@ -16,4 +16,4 @@
 - **Marked:** `TestAFailedReadMakesNoConflictCopyIfAnotherProgramFillsTheCache`.
 - **Weighed again, and not built:** the script and `TestAProgramThatCouldNotReadAFileDoesNotReplaceIt` play one history and want opposite ends: the device's own file is evicted, a read fails offline, and the program saves once connected.
   A copy only for a shorter save does not part them, since that test's harmful save is the longer. What is left is a fsync, which a program that starts again from nothing makes too. The sixth release makes the same copy.
-  Marking the program's later markers, as for a held save, would end the silence and not the fault.
+- **No longer silent:** saving the file used to end the program's lack of it. Now only reading it does, or an acceptance, so its markers are held like all else that it saves. A shell's are not. The copy is still made.

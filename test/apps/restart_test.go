@@ -168,6 +168,7 @@ func TestAProgramThatHasLostItsLocksOnBytesWritesNoMore(t *testing.T) {
 	require.Equal(t, "ok", job.do(`data, log = rw("data"), rw("log"); print(take("posix", data, size=1))`))
 	bed.End(a.Name, syscall.SIGTERM)
 	bed.Restart(a.Name)
+	a.Wait()
 	require.Equal(t, "-1 -1", job.do(`print(*(ctypes.CDLL(None).write(fd, b"new", 3) for fd in (data, log)))`))
 	require.Equal(t, "old\nold", sh(t, a, "cat data log"))
 }

@@ -98,7 +98,16 @@ func TestWhatAProgramSavesWithoutAFileThatItCouldNotReadIsHeld(t *testing.T) {
 			p.open("frame.work", os.O_WRONLY|os.O_CREATE).write("new").close()
 			p.rename("frame.work", "frame")
 		}, "held"},
-		"an edit with fsync": {func(_, p *member) { p.read("frame"); p.write("frame", "new") }, "synced"},
+		"after writing it anew": {func(a, p *member) {
+			p.write("texture", "blank")
+			a.wait()
+			a.kill()
+			a.start()
+			a.connect()
+			render(a.as(p.process))
+		}, "held"},
+		"after writing it anew and reading it": {func(a, p *member) { p.write("texture", "blank"); a.wait(); p.read("texture"); render(p) }, "synced"},
+		"an edit with fsync":                   {func(_, p *member) { p.read("frame"); p.write("frame", "new") }, "synced"},
 		"by rename after an acceptance": {func(a, p *member) {
 			p.open("test.tmp", os.O_WRONLY|os.O_CREATE).write("a test").close()
 			p.rename("test.tmp", "test")

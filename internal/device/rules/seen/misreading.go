@@ -46,7 +46,7 @@ func (m *Misreading) Mend(content Sum, from, to int64) bool {
 	return !m.Stands()
 }
 
-// unreadable stands in Record.RevisionOf for a file that its program has failed to read. Reading or saving that replaces the record.
+// unreadable stands in Record.RevisionOf for a file that its program has failed to read. Reading that replaces the record.
 const unreadable = math.MaxUint64
 
 func (p *Program) noteIfUnreadable(d *dated) {
@@ -78,10 +78,21 @@ func (p *Program) ExcuseFailedReads() {
 		return
 	}
 	for d := range p.unread {
-		if p.byFile[d.File] == d {
-			d.RevisionOf = 0
-			p.table.log(p.recordEntry(d))
-		}
+		p.excuse(d)
 	}
 	p.unread = nil
+}
+
+func (p *Program) excuse(d *dated) {
+	if d != nil && p.byFile[d.File] == d && d.RevisionOf == unreadable {
+		d.RevisionOf = 0
+		p.table.log(p.recordEntry(d))
+	}
+}
+
+// keepUnread runs before p's save replaces its record of a file. If it could not read that, it still lacks it: a second record, under the id's complement, says so.
+func (p *Program) keepUnread(t Target) {
+	if d := p.byFile[t.File]; d != nil && d.RevisionOf == unreadable {
+		p.store(Record{Path: noPath, File: ^t.File, RevisionOf: unreadable})
+	}
 }

@@ -123,6 +123,7 @@ func recordOf(t Target, source Source) Record {
 // what the other reads itself. It never outdates the document that one holds: an editor runs git diff too.
 func (p *Program) Read(t Target) {
 	p.table.noteShown(t)
+	p.excuse(p.byFile[^t.File])
 	if p.lastRead = nil; !p.noteReading(t) {
 		return
 	}
@@ -196,6 +197,7 @@ func (p *Program) Unread(t Target, known Record) { p.put(t, known) }
 func (p *Program) Save(replaced, saved Target) {
 	p.table.savers.Add(saved.Content, saver{p, p.table.now()})
 	p.input = saver{}
+	p.keepUnread(replaced)
 	informant, old := p.informant(replaced)
 	r, isOwn := recordOf(saved, old.Source), replaced.Content == 0 || p.Stale(replaced, Replace)
 	if informant != nil {
