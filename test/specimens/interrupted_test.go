@@ -51,16 +51,36 @@ func TestAHalfAppliedEditIsFinished(t *testing.T) {
 
 func TestSavesMadeOnRotAreHashedAndSent(t *testing.T) {
 	t.Parallel()
-	s := unpack(t, interrupted+"v3-unhashed.tar.gz")
-	require.Contains(t, s.stored("drafts/journal"), "not hashed yet..")
-	require.Equal(t, 500_000, strings.Index(s.stored("files/shared/canvas"), "b"), "the specimen's rot")
+	const rot = 500_000
+	for name, isMendable := range map[string]bool{"one bit": true, "a whole byte": false} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s := unpack(t, interrupted+"v3-unhashed.tar.gz")
+			require.Contains(t, s.stored("drafts/journal"), "not hashed yet..")
+			stored := []byte(s.stored("files/shared/canvas"))
+			require.Equal(t, rot, bytes.IndexByte(stored, 'b'), "the specimen's rot")
+			if !isMendable {
+				path := filepath.Join(s.state(), "files/shared/canvas")
+				info, err := os.Stat(path)
+				require.NoError(t, err)
+				stored[rot] = ^byte('c')
+				require.NoError(t, os.WriteFile(path, stored, 0))
+				require.NoError(t, os.Chtimes(path, info.ModTime(), info.ModTime()))
+			}
 
-	dev, folder := s.startDevice()
-	_, err := os.ReadFile(filepath.Join(folder, "canvas"))
-	require.Error(t, err, "only the servers have the rotten page")
-	s.startServers()
-	requireSentOnce(t, dev, folder, map[string]string{"notes": firstNotes, "canvas": canvas(10, 900_000)},
-		map[string][]string{"canvas": {"created " + canvas(), "edited " + canvas(10), "edited " + canvas(10, 900_000)}})
+			dev, folder := s.startDevice()
+			read, err := os.ReadFile(filepath.Join(folder, "canvas"))
+			if isMendable {
+				require.NoError(t, err)
+				require.True(t, string(read) == canvas(10, 900_000))
+			} else {
+				require.Error(t, err, "only the servers have the rotten page")
+			}
+			s.startServers()
+			requireSentOnce(t, dev, folder, map[string]string{"notes": firstNotes, "canvas": canvas(10, 900_000)},
+				map[string][]string{"canvas": {"created " + canvas(), "edited " + canvas(10), "edited " + canvas(10, 900_000)}})
+		})
+	}
 }
 
 // The device had started offline with an index from a backup, and had taken one save since. That index
