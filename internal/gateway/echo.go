@@ -68,9 +68,7 @@ func (c *session) sent(w *window.Window[stream], from stream, bytes int) {
 		if answer(arrived, admission.Unqueued(roundTrip, bytes)); arrived {
 			c.trail.answered(ahead)
 			if load := c.server.load; w == load.deliveries {
-				late := time.Since(asked) - roundTrip
-				load.delays.note(c, late)
-				load.yield.Note(late)
+				load.yield.Note(time.Since(asked) - roundTrip)
 			}
 			c.server.metrics.echoed(standsFor, time.Since(asked))
 		}

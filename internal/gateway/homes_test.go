@@ -178,15 +178,22 @@ func TestFoldersLeaveAFailedHomeAndMissNothing(t *testing.T) {
 					failed := (main + i) % 3
 					saves := m.saveEverywhere(30, 1000)
 					m.devices[0].until(func() bool { return len(m.devices[0].log) > 10 })
+					// The planner may hear that a gateway is cut off before it has sent its devices away.
+					reasons := map[string][]string{"stopped": {"closed"}, "silent": {"silent"}, "cut off from the servers": {"sent_away", "rehomed"}}[name]
+					moves := func() (sum int) {
+						for _, g := range m.gateways {
+							for _, reason := range reasons {
+								sum += g.count("moves_total", reason)
+							}
+						}
+						return sum
+					}
+					before := moves()
 					fail(m, failed)
 					require.NoError(t, saves.Wait())
 					require.NoError(t, m.saveEverywhere(1, 10).Wait())
 					m.requireAllHeard()
-					reason, moves := map[string]string{"stopped": "closed", "silent": "silent", "cut off from the servers": "sent_away"}[name], 0
-					for _, g := range m.gateways {
-						moves += g.count("moves_total", reason)
-					}
-					require.True(t, moves > 0 || name == "drained", "the reason is counted")
+					require.True(t, moves() > before || name == "drained", "the reason is counted")
 					if name == "drained" {
 						m.awaitConnections(0, m.gateways[failed])
 					}

@@ -10,6 +10,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	dto "github.com/prometheus/client_model/go"
 
+	"vouch/internal/gateway/homes"
 	"vouch/internal/rpc"
 	"vouch/internal/weblink"
 	"vouch/internal/wire"
@@ -55,6 +56,12 @@ func newMetrics(s *Server) *metrics {
 	gauge("undelivered_bytes", "Updates and small blocks on their way to devices.", func() int { return s.load.deliveries.State().Held })
 	with.NewGaugeFunc(prometheus.GaugeOpts(opts("lag_seconds", "How long work has been waiting because the gateway is past its capacity.")), func() float64 { return time.Duration(s.load.lag.Load()).Seconds() })
 	gauge("stale_groups", "Metadata groups whose leader has gone silent.", func() int { _, stale := s.freshness(); return len(stale) })
+	with.NewGaugeFunc(prometheus.GaugeOpts(opts("round_trip_seconds", "Of an empty question to the median shard. The planner gives a gateway less to do while this is unusually long.")), func() float64 { return s.lag().Seconds() })
+	gauge("share_eighths", "How many eighths of its quiet folders the planner leaves this gateway.", func() int {
+		s.mu.RLock()
+		defer s.mu.RUnlock()
+		return int(homes.Eighths(s.planning.Table(), s.address))
+	})
 	gauge("homes", "Gateways that serve as homes, as this one last heard.", func() int { return len(s.planning.Table().GetGateways()) })
 	with.NewGaugeFunc(prometheus.GaugeOpts(opts("lease_age_seconds", "Since the control group last vouched for permissions. The lease ends at 4.5.")), func() float64 { return min(s.roster.confirmed.age(), time.Hour).Seconds() })
 	m := &metrics{
@@ -145,6 +152,7 @@ func (s *Server) stats(_ context.Context, _ *rpc.Conn, request *wire.GatewayStat
 	_, stats.StaleShards = s.freshness()
 	stats.Unreached = s.blocks.LongUnreached()
 	stats.OverQuotaFolders = s.overQuota()
+	stats.Peak = s.planning.Peak.Read(s.cfg.Limits.greeted(true))
 	stats.CommitLatency, stats.Commits = histogramOf(s.metrics.commitLatency)
 	stats.Timed = s.stopwatch.order(request.TimeOneIn)
 	slices.Sort(request.Devices)

@@ -1,6 +1,8 @@
 package gateway
 
 import (
+	"math/rand/v2"
+	"slices"
 	"sync"
 	"time"
 
@@ -8,9 +10,13 @@ import (
 )
 
 const (
+	// queueingCheck is the longest pause between questions. They are spread, so that one bad moment meets few of them.
 	queueingCheck = 500 * time.Millisecond
 	// usualQueueing is not held against a gateway, or a burst would move its devices. With staleAfter it is well within the ten seconds.
 	usualQueueing = 2 * time.Second
+	// crawlLag leaves no share.
+	crawlLag      = time.Minute
+	explainsCrawl = time.Second
 )
 
 // queueing is how long a shard's events wait on their way here. A slow link never falls
@@ -22,7 +28,7 @@ type queueing struct {
 }
 
 func (sh *shard) timeQueue() {
-	for clock.Sleep(sh.server.life, queueingCheck) {
+	for clock.Sleep(sh.server.life, queueingCheck/2+rand.N(queueingCheck/2)) {
 		sh.queue.measure(func() { _ = sh.server.meta.Select(sh.id, nil, nil) }) // It fails only as the events end.
 	}
 }
@@ -46,13 +52,33 @@ func (q *queueing) forget() {
 	q.asked, q.took = time.Time{}, 0
 }
 
-// excess is how much older than usual an event is as it arrives.
-func (q *queueing) excess() time.Duration {
+func (q *queueing) wait() time.Duration {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	waited := q.took
-	if !q.asked.IsZero() {
-		waited = max(waited, time.Since(q.asked))
+	if q.asked.IsZero() {
+		return q.took
 	}
-	return max(waited-usualQueueing, 0)
+	return max(q.took, time.Since(q.asked))
+}
+
+// excess is how much older than usual an event is as it arrives.
+func (q *queueing) excess() time.Duration { return max(q.wait()-usualQueueing, 0) }
+
+// lag is the median of the shards' waits. It passes this gateway's processors and link, and neither its devices nor its
+// line: those would be as late at any other. A path that crawls passes empty questions, and counts by itself.
+func (s *Server) lag() time.Duration {
+	var waits []time.Duration
+	for _, sh := range s.allShards() {
+		waits = append(waits, sh.queue.wait())
+	}
+	if slices.Sort(waits); len(waits) == 0 {
+		return 0
+	}
+	lag := waits[(len(waits)-1)/2]
+	if lag > explainsCrawl {
+		s.blocks.ExcuseCrawl() // Which would be believed for long after the lag had ended.
+	} else if s.blocks.Crawls() {
+		return crawlLag
+	}
+	return lag
 }

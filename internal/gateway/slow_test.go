@@ -1,14 +1,17 @@
 package gateway_test
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/time/rate"
 
 	"vouch/internal/gateway"
+	"vouch/internal/gateway/homes"
 	"vouch/internal/rpc/rpctest"
 	"vouch/internal/wire"
 )
@@ -75,5 +78,45 @@ func TestADeviceThatOnceMetASlowGatewayLeavesItAgain(t *testing.T) {
 		author.save(random(900_000))
 		require.Len(t, reader.download(reader.hears(1)[0]), 900_000)
 		require.NotEqual(t, slow, reader.Status().Gateway)
+	})
+}
+
+func TestAFolderLeavesAHomeOnACrippledLinkAndReturnsOnceThatIsMended(t *testing.T) {
+	rpctest.Simulate(t, func(t *testing.T) {
+		c, members, home := startMembers(t)
+		other := c.gateways[(home+1)%6]
+		c.gateways[home].upstream.speed.Store(rate.NewLimiter(megabit, packetBytes))
+		began := time.Now()
+		members[0].save(random(900_000))
+		for _, d := range members[1:] {
+			require.Len(t, d.download(d.hears(2)[1]), 900_000)
+		}
+		require.Less(t, time.Since(began), 6*time.Second, "three copies would take that link 21 s")
+		c.gateways[home].upstream.speed.Store(nil)
+		time.Sleep(30 * time.Second) // A crawl is believed for 40.
+		c.eventually(func() bool {
+			time.Sleep(time.Second)
+			return other.count("homes") == 6 && slices.Equal(c.meetingPlaces(members), []int{home})
+		})
+	})
+}
+
+func TestAGatewayThatIsNearlyFullAsksIdleMainConnectionsToGo(t *testing.T) {
+	rpctest.Simulate(t, func(t *testing.T) {
+		const room = 6 // Connections that have said hello.
+		c := startGateways(t, 2, gateway.Limits{Connections: 8})
+		time.Sleep(5 * time.Second)
+		home := 0
+		if homes.Of(&wire.HomeTable{Gateways: []string{c.gateways[0].address, c.gateways[1].address}}, c.folder, room)[0] != c.gateways[0].address {
+			home = 1
+		}
+		idle := c.gateways[1-home]
+		for i := range room - 1 {
+			c.join(fmt.Sprint("d", i), wire.Permission_READ, 1-home).roam()
+		}
+		c.eventually(func() bool { return c.gateways[home].count("extra_connections") == room-1 })
+		require.Equal(t, room-1, idle.count("devices"))
+		c.join("last", wire.Permission_READ, 1-home)
+		c.eventually(func() bool { return idle.count("devices")+idle.count("extra_connections") < room })
 	})
 }

@@ -84,7 +84,11 @@ func TestAQuietFoldersMembersSpreadOutTheirHandshakes(t *testing.T) {
 		time.Sleep(2 * time.Second)
 		const homeless = 2 // Their only connection was to the home.
 		require.LessOrEqual(t, c.greetings()-before, homeless+4)
-		time.Sleep(time.Minute + 15*time.Second) // The minute begins again once the planner has dropped the home.
+		time.Sleep(5 * time.Second)
+		for range 3 {
+			c.meetingPlaces(members)
+		}
+		time.Sleep(time.Second)
 		require.Len(t, c.meetingPlaces(members), 1)
 	})
 }

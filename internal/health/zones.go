@@ -93,6 +93,7 @@ func (r *Report) judgeZones(f Facts) {
 	}
 	r.Warnings = append(r.Warnings, narrowRoles(f.Map)...)
 	r.Warnings = append(r.Warnings, sharedHosts(f.Map)...)
+	r.Warnings = append(r.Warnings, shortOfGateways(f.Answers)...)
 	groups, messages := huddledGroups(f.Map)
 	r.Counts[OneZoneGroups] = Exactly(groups)
 	for _, message := range messages {

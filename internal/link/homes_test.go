@@ -156,3 +156,45 @@ func followHome(t *testing.T, busy bool) {
 		}
 	})
 }
+
+// rehome names a new home for the folder, and returns a channel that is closed once that is dialled.
+func rehome(t *testing.T, main *rpc.Conn) <-chan struct{} {
+	next, dialled := rpctest.Listen(t), make(chan struct{})
+	go func() {
+		if conn, err := next.Accept(); err == nil {
+			close(dialled)
+			conn.Close()
+		}
+	}()
+	require.NoError(t, wire.DeviceHomes.Send(main, &wire.Homes{Addresses: map[uint64]string{folder: next.Addr().String()}}))
+	return dialled
+}
+
+func within(patience time.Duration, done <-chan struct{}) bool {
+	select {
+	case <-done:
+		return true
+	case <-time.After(patience):
+		return false
+	}
+}
+
+func TestAQuietFolderFollowsNewAdviceOnceItIsInUse(t *testing.T) {
+	rpctest.Simulate(t, func(t *testing.T) {
+		s, main, home := startAtHome(t)
+		dialled := rehome(t, main)
+		for seq := uint64(3); seq <= 5; seq++ {
+			require.False(t, within(time.Millisecond, dialled), "its own moment falls in these 3 ms once in 100,000 runs")
+			home.send(t, update(seq, seq))
+			s.expect(t, seq)
+		}
+		require.True(t, within(time.Millisecond, dialled))
+	})
+}
+
+func TestAnIdleFolderFollowsNewAdviceInTheEnd(t *testing.T) {
+	rpctest.Simulate(t, func(t *testing.T) {
+		_, main, _ := startAtHome(t)
+		require.True(t, within(5*time.Minute+time.Second, rehome(t, main)))
+	})
+}

@@ -1645,7 +1645,7 @@ type Standing struct {
 	PlansHomes          bool                   `protobuf:"varint,40,opt,name=plans_homes,json=plansHomes,proto3" json:"plans_homes,omitempty"`                            // It would, if it came first by address.
 	DoubtedBlockServers []string               `protobuf:"bytes,4,rep,name=doubted_block_servers,json=doubtedBlockServers,proto3" json:"doubted_block_servers,omitempty"` // Those that have not answered it lately.
 	LagNs               int64                  `protobuf:"varint,5,opt,name=lag_ns,json=lagNs,proto3" json:"lag_ns,omitempty"`                                            // How late its updates reach most devices.
-	Crawls              bool                   `protobuf:"varint,41,opt,name=crawls,proto3" json:"crawls,omitempty"`                                                      // Content has lately hardly moved between it and the block servers.
+	Report              *HomeReport            `protobuf:"bytes,45,opt,name=report,proto3" json:"report,omitempty"`
 	unknownFields       protoimpl.UnknownFields
 	sizeCache           protoimpl.SizeCache
 }
@@ -1722,11 +1722,11 @@ func (x *Standing) GetLagNs() int64 {
 	return 0
 }
 
-func (x *Standing) GetCrawls() bool {
+func (x *Standing) GetReport() *HomeReport {
 	if x != nil {
-		return x.Crawls
+		return x.Report
 	}
-	return false
+	return nil
 }
 
 type GatewayStatsRequest struct {
@@ -1809,6 +1809,7 @@ type GatewayStats struct {
 	LagKnownDevices  uint32       `protobuf:"varint,13,opt,name=lag_known_devices,json=lagKnownDevices,proto3" json:"lag_known_devices,omitempty"`           // The rest run a build that cannot say whether it is behind, or the gateway does.
 	HeldKnownDevices uint32       `protobuf:"varint,160,opt,name=held_known_devices,json=heldKnownDevices,proto3" json:"held_known_devices,omitempty"`       // Likewise, for the files that they hold.
 	OverQuotaFolders []uint64     `protobuf:"varint,70,rep,packed,name=over_quota_folders,json=overQuotaFolders,proto3" json:"over_quota_folders,omitempty"` // Those whose saves it has lately turned away for that.
+	Peak             *Peak        `protobuf:"bytes,45,opt,name=peak,proto3" json:"peak,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -1941,6 +1942,82 @@ func (x *GatewayStats) GetOverQuotaFolders() []uint64 {
 	return nil
 }
 
+func (x *GatewayStats) GetPeak() *Peak {
+	if x != nil {
+		return x.Peak
+	}
+	return nil
+}
+
+// Peak is the most that a gateway has needed, today and yesterday, beside what it has.
+type Peak struct {
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	BusyCores       float64                `protobuf:"fixed64,1,opt,name=busy_cores,json=busyCores,proto3" json:"busy_cores,omitempty"` // Of its machine, in its worst minute of heavy work.
+	Cores           uint32                 `protobuf:"varint,2,opt,name=cores,proto3" json:"cores,omitempty"`
+	Connections     uint32                 `protobuf:"varint,3,opt,name=connections,proto3" json:"connections,omitempty"`
+	MostConnections uint32                 `protobuf:"varint,4,opt,name=most_connections,json=mostConnections,proto3" json:"most_connections,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *Peak) Reset() {
+	*x = Peak{}
+	mi := &file_gateway_proto_msgTypes[24]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Peak) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Peak) ProtoMessage() {}
+
+func (x *Peak) ProtoReflect() protoreflect.Message {
+	mi := &file_gateway_proto_msgTypes[24]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Peak.ProtoReflect.Descriptor instead.
+func (*Peak) Descriptor() ([]byte, []int) {
+	return file_gateway_proto_rawDescGZIP(), []int{24}
+}
+
+func (x *Peak) GetBusyCores() float64 {
+	if x != nil {
+		return x.BusyCores
+	}
+	return 0
+}
+
+func (x *Peak) GetCores() uint32 {
+	if x != nil {
+		return x.Cores
+	}
+	return 0
+}
+
+func (x *Peak) GetConnections() uint32 {
+	if x != nil {
+		return x.Connections
+	}
+	return 0
+}
+
+func (x *Peak) GetMostConnections() uint32 {
+	if x != nil {
+		return x.MostConnections
+	}
+	return 0
+}
+
 // TimedSave is what the members on one gateway said of a save, by that gateway's clock.
 type TimedSave struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1953,7 +2030,7 @@ type TimedSave struct {
 
 func (x *TimedSave) Reset() {
 	*x = TimedSave{}
-	mi := &file_gateway_proto_msgTypes[24]
+	mi := &file_gateway_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1965,7 +2042,7 @@ func (x *TimedSave) String() string {
 func (*TimedSave) ProtoMessage() {}
 
 func (x *TimedSave) ProtoReflect() protoreflect.Message {
-	mi := &file_gateway_proto_msgTypes[24]
+	mi := &file_gateway_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1978,7 +2055,7 @@ func (x *TimedSave) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TimedSave.ProtoReflect.Descriptor instead.
 func (*TimedSave) Descriptor() ([]byte, []int) {
-	return file_gateway_proto_rawDescGZIP(), []int{24}
+	return file_gateway_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *TimedSave) GetSave() uint64 {
@@ -2014,7 +2091,7 @@ type AwaitRequest struct {
 
 func (x *AwaitRequest) Reset() {
 	*x = AwaitRequest{}
-	mi := &file_gateway_proto_msgTypes[25]
+	mi := &file_gateway_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2026,7 +2103,7 @@ func (x *AwaitRequest) String() string {
 func (*AwaitRequest) ProtoMessage() {}
 
 func (x *AwaitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_gateway_proto_msgTypes[25]
+	mi := &file_gateway_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2039,7 +2116,7 @@ func (x *AwaitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AwaitRequest.ProtoReflect.Descriptor instead.
 func (*AwaitRequest) Descriptor() ([]byte, []int) {
-	return file_gateway_proto_rawDescGZIP(), []int{25}
+	return file_gateway_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *AwaitRequest) GetFolder() uint64 {
@@ -2072,7 +2149,7 @@ type AwaitReply struct {
 
 func (x *AwaitReply) Reset() {
 	*x = AwaitReply{}
-	mi := &file_gateway_proto_msgTypes[26]
+	mi := &file_gateway_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2084,7 +2161,7 @@ func (x *AwaitReply) String() string {
 func (*AwaitReply) ProtoMessage() {}
 
 func (x *AwaitReply) ProtoReflect() protoreflect.Message {
-	mi := &file_gateway_proto_msgTypes[26]
+	mi := &file_gateway_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2097,7 +2174,7 @@ func (x *AwaitReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AwaitReply.ProtoReflect.Descriptor instead.
 func (*AwaitReply) Descriptor() ([]byte, []int) {
-	return file_gateway_proto_rawDescGZIP(), []int{26}
+	return file_gateway_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *AwaitReply) GetSavedAgoNs() int64 {
@@ -2119,7 +2196,7 @@ type ConnectedDevice struct {
 
 func (x *ConnectedDevice) Reset() {
 	*x = ConnectedDevice{}
-	mi := &file_gateway_proto_msgTypes[27]
+	mi := &file_gateway_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2131,7 +2208,7 @@ func (x *ConnectedDevice) String() string {
 func (*ConnectedDevice) ProtoMessage() {}
 
 func (x *ConnectedDevice) ProtoReflect() protoreflect.Message {
-	mi := &file_gateway_proto_msgTypes[27]
+	mi := &file_gateway_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2144,7 +2221,7 @@ func (x *ConnectedDevice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConnectedDevice.ProtoReflect.Descriptor instead.
 func (*ConnectedDevice) Descriptor() ([]byte, []int) {
-	return file_gateway_proto_rawDescGZIP(), []int{27}
+	return file_gateway_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ConnectedDevice) GetDevice() string {
@@ -2186,7 +2263,7 @@ type Lag struct {
 
 func (x *Lag) Reset() {
 	*x = Lag{}
-	mi := &file_gateway_proto_msgTypes[28]
+	mi := &file_gateway_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2198,7 +2275,7 @@ func (x *Lag) String() string {
 func (*Lag) ProtoMessage() {}
 
 func (x *Lag) ProtoReflect() protoreflect.Message {
-	mi := &file_gateway_proto_msgTypes[28]
+	mi := &file_gateway_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2211,7 +2288,7 @@ func (x *Lag) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lag.ProtoReflect.Descriptor instead.
 func (*Lag) Descriptor() ([]byte, []int) {
-	return file_gateway_proto_rawDescGZIP(), []int{28}
+	return file_gateway_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Lag) GetFiles() uint32 {
@@ -2238,7 +2315,7 @@ type Histogram struct {
 
 func (x *Histogram) Reset() {
 	*x = Histogram{}
-	mi := &file_gateway_proto_msgTypes[29]
+	mi := &file_gateway_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2250,7 +2327,7 @@ func (x *Histogram) String() string {
 func (*Histogram) ProtoMessage() {}
 
 func (x *Histogram) ProtoReflect() protoreflect.Message {
-	mi := &file_gateway_proto_msgTypes[29]
+	mi := &file_gateway_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2263,7 +2340,7 @@ func (x *Histogram) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Histogram.ProtoReflect.Descriptor instead.
 func (*Histogram) Descriptor() ([]byte, []int) {
-	return file_gateway_proto_rawDescGZIP(), []int{29}
+	return file_gateway_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Histogram) GetUpperBoundsS() []float64 {
@@ -2295,7 +2372,7 @@ type Offer struct {
 
 func (x *Offer) Reset() {
 	*x = Offer{}
-	mi := &file_gateway_proto_msgTypes[30]
+	mi := &file_gateway_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2307,7 +2384,7 @@ func (x *Offer) String() string {
 func (*Offer) ProtoMessage() {}
 
 func (x *Offer) ProtoReflect() protoreflect.Message {
-	mi := &file_gateway_proto_msgTypes[30]
+	mi := &file_gateway_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2320,7 +2397,7 @@ func (x *Offer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Offer.ProtoReflect.Descriptor instead.
 func (*Offer) Descriptor() ([]byte, []int) {
-	return file_gateway_proto_rawDescGZIP(), []int{30}
+	return file_gateway_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Offer) GetFolder() uint64 {
@@ -2379,7 +2456,7 @@ type Turn struct {
 
 func (x *Turn) Reset() {
 	*x = Turn{}
-	mi := &file_gateway_proto_msgTypes[31]
+	mi := &file_gateway_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2391,7 +2468,7 @@ func (x *Turn) String() string {
 func (*Turn) ProtoMessage() {}
 
 func (x *Turn) ProtoReflect() protoreflect.Message {
-	mi := &file_gateway_proto_msgTypes[31]
+	mi := &file_gateway_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2404,7 +2481,7 @@ func (x *Turn) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Turn.ProtoReflect.Descriptor instead.
 func (*Turn) Descriptor() ([]byte, []int) {
-	return file_gateway_proto_rawDescGZIP(), []int{31}
+	return file_gateway_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Turn) GetFolder() uint64 {
@@ -2587,7 +2664,7 @@ const file_gateway_proto_rawDesc = "" +
 	"\n" +
 	"CarryReply\x12\x12\n" +
 	"\x04full\x18\x01 \x01(\bR\x04full\x12\x18\n" +
-	"\amembers\x18( \x01(\rR\amembers\"\xe9\x01\n" +
+	"\amembers\x18( \x01(\rR\amembers\"\x82\x02\n" +
 	"\bStanding\x12!\n" +
 	"\ffresh_groups\x18\x01 \x03(\rR\vfreshGroups\x12\x18\n" +
 	"\adevices\x18\x02 \x01(\rR\adevices\x12\x1c\n" +
@@ -2595,12 +2672,12 @@ const file_gateway_proto_rawDesc = "" +
 	"\vplans_homes\x18( \x01(\bR\n" +
 	"plansHomes\x122\n" +
 	"\x15doubted_block_servers\x18\x04 \x03(\tR\x13doubtedBlockServers\x12\x15\n" +
-	"\x06lag_ns\x18\x05 \x01(\x03R\x05lagNs\x12\x16\n" +
-	"\x06crawls\x18) \x01(\bR\x06crawls\"e\n" +
+	"\x06lag_ns\x18\x05 \x01(\x03R\x05lagNs\x12)\n" +
+	"\x06report\x18- \x01(\v2\x11.vouch.HomeReportR\x06reportJ\x04\b)\x10*\"e\n" +
 	"\x13GatewayStatsRequest\x12\x14\n" +
 	"\x05limit\x18\x01 \x01(\rR\x05limit\x12\x18\n" +
 	"\adevices\x18\x02 \x03(\tR\adevices\x12\x1e\n" +
-	"\vtime_one_in\x18\x03 \x01(\rR\ttimeOneIn\"\xde\x04\n" +
+	"\vtime_one_in\x18\x03 \x01(\rR\ttimeOneIn\"\xff\x04\n" +
 	"\fGatewayStats\x12+\n" +
 	"\x11connected_devices\x18\x01 \x01(\rR\x10connectedDevices\x12%\n" +
 	"\x0ebehind_devices\x18\x02 \x01(\rR\rbehindDevices\x12.\n" +
@@ -2618,8 +2695,15 @@ const file_gateway_proto_rawDesc = "" +
 	"\x05timed\x18\f \x03(\v2\x10.vouch.TimedSaveR\x05timed\x12*\n" +
 	"\x11lag_known_devices\x18\r \x01(\rR\x0flagKnownDevices\x12-\n" +
 	"\x12held_known_devices\x18\xa0\x01 \x01(\rR\x10heldKnownDevices\x12,\n" +
-	"\x12over_quota_folders\x18F \x03(\x04R\x10overQuotaFoldersJ\x04\b\b\x10\tJ\x04\b\t\x10\n" +
-	"\"S\n" +
+	"\x12over_quota_folders\x18F \x03(\x04R\x10overQuotaFolders\x12\x1f\n" +
+	"\x04peak\x18- \x01(\v2\v.vouch.PeakR\x04peakJ\x04\b\b\x10\tJ\x04\b\t\x10\n" +
+	"\"\x88\x01\n" +
+	"\x04Peak\x12\x1d\n" +
+	"\n" +
+	"busy_cores\x18\x01 \x01(\x01R\tbusyCores\x12\x14\n" +
+	"\x05cores\x18\x02 \x01(\rR\x05cores\x12 \n" +
+	"\vconnections\x18\x03 \x01(\rR\vconnections\x12)\n" +
+	"\x10most_connections\x18\x04 \x01(\rR\x0fmostConnections\"S\n" +
 	"\tTimedSave\x12\x12\n" +
 	"\x04save\x18\x01 \x01(\x06R\x04save\x12\x19\n" +
 	"\bsaved_ns\x18\x02 \x01(\x03R\asavedNs\x12\x17\n" +
@@ -2670,7 +2754,7 @@ func file_gateway_proto_rawDescGZIP() []byte {
 	return file_gateway_proto_rawDescData
 }
 
-var file_gateway_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
+var file_gateway_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
 var file_gateway_proto_goTypes = []any{
 	(*HelloRequest)(nil),        // 0: vouch.HelloRequest
 	(*TwinRequest)(nil),         // 1: vouch.TwinRequest
@@ -2696,61 +2780,65 @@ var file_gateway_proto_goTypes = []any{
 	(*Standing)(nil),            // 21: vouch.Standing
 	(*GatewayStatsRequest)(nil), // 22: vouch.GatewayStatsRequest
 	(*GatewayStats)(nil),        // 23: vouch.GatewayStats
-	(*TimedSave)(nil),           // 24: vouch.TimedSave
-	(*AwaitRequest)(nil),        // 25: vouch.AwaitRequest
-	(*AwaitReply)(nil),          // 26: vouch.AwaitReply
-	(*ConnectedDevice)(nil),     // 27: vouch.ConnectedDevice
-	(*Lag)(nil),                 // 28: vouch.Lag
-	(*Histogram)(nil),           // 29: vouch.Histogram
-	(*Offer)(nil),               // 30: vouch.Offer
-	(*Turn)(nil),                // 31: vouch.Turn
-	nil,                         // 32: vouch.CommitRequest.BrakeUsedEntry
-	(*Grant)(nil),               // 33: vouch.Grant
-	(*ClusterMap)(nil),          // 34: vouch.ClusterMap
-	(*SignedList)(nil),          // 35: vouch.SignedList
-	(*SignedRestrictions)(nil),  // 36: vouch.SignedRestrictions
-	(*Site)(nil),                // 37: vouch.Site
-	(*Cursor)(nil),              // 38: vouch.Cursor
-	(Left)(0),                   // 39: vouch.Left
-	(*Revision)(nil),            // 40: vouch.Revision
-	(*Block)(nil),               // 41: vouch.Block
-	(*LockNews)(nil),            // 42: vouch.LockNews
-	(*Op)(nil),                  // 43: vouch.Op
-	(*Outcome)(nil),             // 44: vouch.Outcome
-	(*Sighting)(nil),            // 45: vouch.Sighting
+	(*Peak)(nil),                // 24: vouch.Peak
+	(*TimedSave)(nil),           // 25: vouch.TimedSave
+	(*AwaitRequest)(nil),        // 26: vouch.AwaitRequest
+	(*AwaitReply)(nil),          // 27: vouch.AwaitReply
+	(*ConnectedDevice)(nil),     // 28: vouch.ConnectedDevice
+	(*Lag)(nil),                 // 29: vouch.Lag
+	(*Histogram)(nil),           // 30: vouch.Histogram
+	(*Offer)(nil),               // 31: vouch.Offer
+	(*Turn)(nil),                // 32: vouch.Turn
+	nil,                         // 33: vouch.CommitRequest.BrakeUsedEntry
+	(*Grant)(nil),               // 34: vouch.Grant
+	(*ClusterMap)(nil),          // 35: vouch.ClusterMap
+	(*SignedList)(nil),          // 36: vouch.SignedList
+	(*SignedRestrictions)(nil),  // 37: vouch.SignedRestrictions
+	(*Site)(nil),                // 38: vouch.Site
+	(*Cursor)(nil),              // 39: vouch.Cursor
+	(Left)(0),                   // 40: vouch.Left
+	(*Revision)(nil),            // 41: vouch.Revision
+	(*Block)(nil),               // 42: vouch.Block
+	(*LockNews)(nil),            // 43: vouch.LockNews
+	(*Op)(nil),                  // 44: vouch.Op
+	(*Outcome)(nil),             // 45: vouch.Outcome
+	(*HomeReport)(nil),          // 46: vouch.HomeReport
+	(*Sighting)(nil),            // 47: vouch.Sighting
 }
 var file_gateway_proto_depIdxs = []int32{
-	33, // 0: vouch.Welcome.grants:type_name -> vouch.Grant
-	34, // 1: vouch.Welcome.listed:type_name -> vouch.ClusterMap
-	35, // 2: vouch.Welcome.signed:type_name -> vouch.SignedList
-	36, // 3: vouch.Welcome.restrictions:type_name -> vouch.SignedRestrictions
-	37, // 4: vouch.Welcome.site:type_name -> vouch.Site
+	34, // 0: vouch.Welcome.grants:type_name -> vouch.Grant
+	35, // 1: vouch.Welcome.listed:type_name -> vouch.ClusterMap
+	36, // 2: vouch.Welcome.signed:type_name -> vouch.SignedList
+	37, // 3: vouch.Welcome.restrictions:type_name -> vouch.SignedRestrictions
+	38, // 4: vouch.Welcome.site:type_name -> vouch.Site
 	6,  // 5: vouch.SubscribeRequest.subscriptions:type_name -> vouch.Subscription
-	38, // 6: vouch.Subscription.after:type_name -> vouch.Cursor
-	39, // 7: vouch.Subscription.left:type_name -> vouch.Left
-	40, // 8: vouch.Update.revisions:type_name -> vouch.Revision
-	41, // 9: vouch.Update.blocks:type_name -> vouch.Block
-	38, // 10: vouch.Update.after:type_name -> vouch.Cursor
-	42, // 11: vouch.Update.locks:type_name -> vouch.LockNews
-	43, // 12: vouch.CommitRequest.ops:type_name -> vouch.Op
-	41, // 13: vouch.CommitRequest.blocks:type_name -> vouch.Block
-	38, // 14: vouch.CommitRequest.cursor:type_name -> vouch.Cursor
-	32, // 15: vouch.CommitRequest.brake_used:type_name -> vouch.CommitRequest.BrakeUsedEntry
-	44, // 16: vouch.CommitReply.outcomes:type_name -> vouch.Outcome
-	41, // 17: vouch.PutBlockRequest.blocks:type_name -> vouch.Block
-	41, // 18: vouch.Relay.blocks:type_name -> vouch.Block
+	39, // 6: vouch.Subscription.after:type_name -> vouch.Cursor
+	40, // 7: vouch.Subscription.left:type_name -> vouch.Left
+	41, // 8: vouch.Update.revisions:type_name -> vouch.Revision
+	42, // 9: vouch.Update.blocks:type_name -> vouch.Block
+	39, // 10: vouch.Update.after:type_name -> vouch.Cursor
+	43, // 11: vouch.Update.locks:type_name -> vouch.LockNews
+	44, // 12: vouch.CommitRequest.ops:type_name -> vouch.Op
+	42, // 13: vouch.CommitRequest.blocks:type_name -> vouch.Block
+	39, // 14: vouch.CommitRequest.cursor:type_name -> vouch.Cursor
+	33, // 15: vouch.CommitRequest.brake_used:type_name -> vouch.CommitRequest.BrakeUsedEntry
+	45, // 16: vouch.CommitReply.outcomes:type_name -> vouch.Outcome
+	42, // 17: vouch.PutBlockRequest.blocks:type_name -> vouch.Block
+	42, // 18: vouch.Relay.blocks:type_name -> vouch.Block
 	14, // 19: vouch.Relay.incoming:type_name -> vouch.Incoming
-	41, // 20: vouch.Carry.blocks:type_name -> vouch.Block
-	27, // 21: vouch.GatewayStats.behind:type_name -> vouch.ConnectedDevice
-	27, // 22: vouch.GatewayStats.asked:type_name -> vouch.ConnectedDevice
-	45, // 23: vouch.GatewayStats.sighted:type_name -> vouch.Sighting
-	29, // 24: vouch.GatewayStats.commit_latency:type_name -> vouch.Histogram
-	24, // 25: vouch.GatewayStats.timed:type_name -> vouch.TimedSave
-	26, // [26:26] is the sub-list for method output_type
-	26, // [26:26] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	26, // [26:26] is the sub-list for extension extendee
-	0,  // [0:26] is the sub-list for field type_name
+	42, // 20: vouch.Carry.blocks:type_name -> vouch.Block
+	46, // 21: vouch.Standing.report:type_name -> vouch.HomeReport
+	28, // 22: vouch.GatewayStats.behind:type_name -> vouch.ConnectedDevice
+	28, // 23: vouch.GatewayStats.asked:type_name -> vouch.ConnectedDevice
+	47, // 24: vouch.GatewayStats.sighted:type_name -> vouch.Sighting
+	30, // 25: vouch.GatewayStats.commit_latency:type_name -> vouch.Histogram
+	25, // 26: vouch.GatewayStats.timed:type_name -> vouch.TimedSave
+	24, // 27: vouch.GatewayStats.peak:type_name -> vouch.Peak
+	28, // [28:28] is the sub-list for method output_type
+	28, // [28:28] is the sub-list for method input_type
+	28, // [28:28] is the sub-list for extension type_name
+	28, // [28:28] is the sub-list for extension extendee
+	0,  // [0:28] is the sub-list for field type_name
 }
 
 func init() { file_gateway_proto_init() }
@@ -2771,7 +2859,7 @@ func file_gateway_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_gateway_proto_rawDesc), len(file_gateway_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   33,
+			NumMessages:   34,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -182,11 +182,13 @@ func (x *Gateways) GetAddresses() []string {
 
 // HomeTable is all that it takes to compute any folder's homes.
 type HomeTable struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Id            uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`                                                                                  // Differs between any two tables.
-	Gateways      []string               `protobuf:"bytes,2,rep,name=gateways,proto3" json:"gateways,omitempty"`                                                                        // The addresses of those that may be homes, in order.
-	Placed        map[uint64]*Placed     `protobuf:"bytes,3,rep,name=placed,proto3" json:"placed,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"` // Busy folders whose homes are not those that hashing gives.
-	Zones         map[string]string      `protobuf:"bytes,45,rep,name=zones,proto3" json:"zones,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`   // Of every gateway that is not being drained, by address, whether or not it serves just now.
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Id       uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`                                                                                  // Differs between any two tables.
+	Gateways []string               `protobuf:"bytes,2,rep,name=gateways,proto3" json:"gateways,omitempty"`                                                                        // The addresses of those that may be homes, in order.
+	Placed   map[uint64]*Placed     `protobuf:"bytes,3,rep,name=placed,proto3" json:"placed,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"` // Busy folders whose homes are not those that hashing gives.
+	Zones    map[string]string      `protobuf:"bytes,45,rep,name=zones,proto3" json:"zones,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`   // Of every gateway that is not being drained, by address, whether or not it serves just now.
+	// How many eighths of its folders a slow gateway keeps. The rest go to their standbys. With none it is not among gateways.
+	Eighths       map[string]uint32 `protobuf:"bytes,46,rep,name=eighths,proto3" json:"eighths,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -249,6 +251,13 @@ func (x *HomeTable) GetZones() map[string]string {
 	return nil
 }
 
+func (x *HomeTable) GetEighths() map[string]uint32 {
+	if x != nil {
+		return x.Eighths
+	}
+	return nil
+}
+
 type Placed struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Homes         []string               `protobuf:"bytes,1,rep,name=homes,proto3" json:"homes,omitempty"`
@@ -293,16 +302,15 @@ func (x *Placed) GetHomes() []string {
 	return nil
 }
 
-// HomeReport is what a gateway tells the planner once a round.
+// HomeReport is what a gateway tells all the others once a round.
 type HomeReport struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Address       string                 `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
 	Fit           bool                   `protobuf:"varint,2,opt,name=fit,proto3" json:"fit,omitempty"` // It can serve every folder.
 	Draining      bool                   `protobuf:"varint,7,opt,name=draining,proto3" json:"draining,omitempty"`
-	LagNs         int64                  `protobuf:"varint,3,opt,name=lag_ns,json=lagNs,proto3" json:"lag_ns,omitempty"` // How late its deliveries are.
+	LagNs         int64                  `protobuf:"varint,3,opt,name=lag_ns,json=lagNs,proto3" json:"lag_ns,omitempty"` // How long an empty question to a shard takes it.
 	Work          float64                `protobuf:"fixed64,4,opt,name=work,proto3" json:"work,omitempty"`               // Bytes a second, for all folders.
 	Busiest       []*FolderWork          `protobuf:"bytes,5,rep,name=busiest,proto3" json:"busiest,omitempty"`
-	Cores         float64                `protobuf:"fixed64,45,opt,name=cores,proto3" json:"cores,omitempty"`                   // The processor time that it has had, for each second.
 	TableId       uint64                 `protobuf:"fixed64,6,opt,name=table_id,json=tableId,proto3" json:"table_id,omitempty"` // The one that it has. The reply is empty unless the planner has another.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -378,13 +386,6 @@ func (x *HomeReport) GetBusiest() []*FolderWork {
 		return x.Busiest
 	}
 	return nil
-}
-
-func (x *HomeReport) GetCores() float64 {
-	if x != nil {
-		return x.Cores
-	}
-	return 0
 }
 
 func (x *HomeReport) GetTableId() uint64 {
@@ -469,21 +470,25 @@ const file_homes_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"(\n" +
 	"\bGateways\x12\x1c\n" +
-	"\taddresses\x18\x01 \x03(\tR\taddresses\"\xa4\x02\n" +
+	"\taddresses\x18\x01 \x03(\tR\taddresses\"\x99\x03\n" +
 	"\tHomeTable\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x1a\n" +
 	"\bgateways\x18\x02 \x03(\tR\bgateways\x124\n" +
 	"\x06placed\x18\x03 \x03(\v2\x1c.vouch.HomeTable.PlacedEntryR\x06placed\x121\n" +
-	"\x05zones\x18- \x03(\v2\x1b.vouch.HomeTable.ZonesEntryR\x05zones\x1aH\n" +
+	"\x05zones\x18- \x03(\v2\x1b.vouch.HomeTable.ZonesEntryR\x05zones\x127\n" +
+	"\aeighths\x18. \x03(\v2\x1d.vouch.HomeTable.EighthsEntryR\aeighths\x1aH\n" +
 	"\vPlacedEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12#\n" +
 	"\x05value\x18\x02 \x01(\v2\r.vouch.PlacedR\x05value:\x028\x01\x1a8\n" +
 	"\n" +
 	"ZonesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x1e\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1a:\n" +
+	"\fEighthsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"\x1e\n" +
 	"\x06Placed\x12\x14\n" +
-	"\x05homes\x18\x01 \x03(\tR\x05homes\"\xdd\x01\n" +
+	"\x05homes\x18\x01 \x03(\tR\x05homes\"\xc7\x01\n" +
 	"\n" +
 	"HomeReport\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x10\n" +
@@ -491,8 +496,7 @@ const file_homes_proto_rawDesc = "" +
 	"\bdraining\x18\a \x01(\bR\bdraining\x12\x15\n" +
 	"\x06lag_ns\x18\x03 \x01(\x03R\x05lagNs\x12\x12\n" +
 	"\x04work\x18\x04 \x01(\x01R\x04work\x12+\n" +
-	"\abusiest\x18\x05 \x03(\v2\x11.vouch.FolderWorkR\abusiest\x12\x14\n" +
-	"\x05cores\x18- \x01(\x01R\x05cores\x12\x19\n" +
+	"\abusiest\x18\x05 \x03(\v2\x11.vouch.FolderWorkR\abusiest\x12\x19\n" +
 	"\btable_id\x18\x06 \x01(\x06R\atableId\"R\n" +
 	"\n" +
 	"FolderWork\x12\x16\n" +
@@ -523,7 +527,7 @@ func file_homes_proto_rawDescGZIP() []byte {
 }
 
 var file_homes_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_homes_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_homes_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_homes_proto_goTypes = []any{
 	(Left)(0),          // 0: vouch.Left
 	(*Homes)(nil),      // 1: vouch.Homes
@@ -536,19 +540,21 @@ var file_homes_proto_goTypes = []any{
 	nil,                // 8: vouch.Homes.StandbysEntry
 	nil,                // 9: vouch.HomeTable.PlacedEntry
 	nil,                // 10: vouch.HomeTable.ZonesEntry
+	nil,                // 11: vouch.HomeTable.EighthsEntry
 }
 var file_homes_proto_depIdxs = []int32{
 	7,  // 0: vouch.Homes.addresses:type_name -> vouch.Homes.AddressesEntry
 	8,  // 1: vouch.Homes.standbys:type_name -> vouch.Homes.StandbysEntry
 	9,  // 2: vouch.HomeTable.placed:type_name -> vouch.HomeTable.PlacedEntry
 	10, // 3: vouch.HomeTable.zones:type_name -> vouch.HomeTable.ZonesEntry
-	6,  // 4: vouch.HomeReport.busiest:type_name -> vouch.FolderWork
-	4,  // 5: vouch.HomeTable.PlacedEntry.value:type_name -> vouch.Placed
-	6,  // [6:6] is the sub-list for method output_type
-	6,  // [6:6] is the sub-list for method input_type
-	6,  // [6:6] is the sub-list for extension type_name
-	6,  // [6:6] is the sub-list for extension extendee
-	0,  // [0:6] is the sub-list for field type_name
+	11, // 4: vouch.HomeTable.eighths:type_name -> vouch.HomeTable.EighthsEntry
+	6,  // 5: vouch.HomeReport.busiest:type_name -> vouch.FolderWork
+	4,  // 6: vouch.HomeTable.PlacedEntry.value:type_name -> vouch.Placed
+	7,  // [7:7] is the sub-list for method output_type
+	7,  // [7:7] is the sub-list for method input_type
+	7,  // [7:7] is the sub-list for extension type_name
+	7,  // [7:7] is the sub-list for extension extendee
+	0,  // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_homes_proto_init() }
@@ -562,7 +568,7 @@ func file_homes_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_homes_proto_rawDesc), len(file_homes_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   10,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

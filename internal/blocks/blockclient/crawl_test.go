@@ -32,6 +32,12 @@ func TestOnlyAPathThatMovesLittleCrawls(t *testing.T) {
 		require.True(t, crawlsBeside(0))
 		time.Sleep(crawlFor)
 		require.False(t, c.Crawls())
+
+		slow := c.reading.begin()
+		time.Sleep(crawlAfter)
+		c.reading.begin().succeeded(briskBytes)
+		slow.goesOn()
+		require.False(t, c.Crawls(), "one slow server, on a path that has little else to carry")
 	})
 }
 

@@ -66,6 +66,7 @@ func TestADeviceIsGivenFewConnections(t *testing.T) {
 // cluster is a planner whose gateways report what a test says.
 type cluster struct {
 	Planner
+	planner string
 	table   *wire.HomeTable
 	zones   map[string]string
 	reports []*wire.HomeReport
@@ -75,7 +76,7 @@ func newCluster(gateways int) *cluster {
 	c := &cluster{zones: map[string]string{}}
 	for i, address := range addresses(gateways) {
 		c.zones[address] = fmt.Sprint(3 * i / gateways)
-		c.reports = append(c.reports, &wire.HomeReport{Address: address, Fit: true, Cores: 1})
+		c.reports = append(c.reports, &wire.HomeReport{Address: address, Fit: true})
 	}
 	c.run(firstRounds + 1)
 	return c
@@ -86,6 +87,7 @@ func (c *cluster) run(rounds int) {
 		for _, report := range c.reports {
 			c.Hear(report)
 		}
+		c.planner = c.EndRound(c.zones)
 		c.table = c.Plan(c.table, c.zones)
 	}
 }
@@ -134,35 +136,99 @@ func TestUnfitAndDrainedGatewaysLeaveTogether(t *testing.T) {
 	c.reports[1].Fit, c.reports[0].Fit = false, false
 	c.run(100)
 	require.Equal(t, addresses(2), c.table.Gateways, "none is better")
-	require.False(t, c.Hear(&wire.HomeReport{Address: "new"}))
 }
 
-func TestAGatewayThatComesAndGoesStaysAwayLongerEachTime(t *testing.T) {
+// until counts the rounds that it takes for something to hold.
+func (c *cluster) until(t *testing.T, holds func() bool) time.Duration {
+	t.Helper()
+	rounds := 0
+	for ; !holds(); rounds++ {
+		require.Less(t, rounds, 1000)
+		c.run(1)
+	}
+	return time.Duration(rounds) * Round
+}
+
+func (c *cluster) isWhole() bool {
+	return len(c.table.Gateways) == len(c.zones) && len(c.table.Eighths) == 0
+}
+
+func TestAGatewayThatComesAndGoesReturnsMoreSlowlyEachTime(t *testing.T) {
 	c := newCluster(6)
-	for _, want := range []int{1, shortRest, 4 * shortRest, longestRest, longestRest} {
+	fail := func() time.Duration {
 		c.reports[5].Fit = false
 		c.run(unfitRounds)
 		c.reports[5].Fit = true
-		away := 0
-		for ; len(c.table.Gateways) < 6; away++ {
-			c.run(1)
-		}
-		require.Equal(t, want, away)
+		return c.until(t, c.isWhole)
 	}
+	require.Equal(t, Round, fail())
+	require.InDelta(t, 10, fail().Seconds(), 2)
+	require.InDelta(t, 14, fail().Seconds(), 2)
+	c.run(500)
+	require.Equal(t, Round, fail(), "long after")
 }
 
-func TestASlowZoneRestsInOneStepAndOnlyWhileItCanBeSpared(t *testing.T) {
+func TestASlowGatewayKeepsAShareOfItsFoldersAndTheRestGoToTheirStandbys(t *testing.T) {
 	c := newCluster(24)
-	c.lag(2*time.Second, 16, 17, 18, 19, 20, 21, 22, 23)
-	c.run(slowRounds)
-	require.Equal(t, addresses(16), c.table.Gateways)
-	c.lag(0, 16, 17, 18, 19, 20, 21, 22, 23)
-	c.reports = c.reports[8:]
-	c.run(silentRounds)
-	require.Equal(t, addresses(24)[8:], c.table.Gateways, "another zone has gone")
-	c.lag(2*time.Second, 0)
+	before, slow := c.table, c.reports[5].Address
+	c.lag(easyMargin*5/2, 5)
+	c.run(1)
+	require.Same(t, before, c.table, "one bad moment")
+	c.run(1)
+	require.Equal(t, map[string]uint32{slow: 4}, c.table.Eighths)
+	var kept, moved int
+	for folder := range uint64(24_000) {
+		counts := []*wire.MemberCount{{Folder: folder, Members: 3}}
+		was, is := Choose(before, counts), Choose(c.table, counts).Addresses[folder]
+		if was.Addresses[folder] != is {
+			require.Equal(t, []string{slow, is}, []string{was.Addresses[folder], was.Standbys[folder]})
+			moved++
+		} else if is == slow {
+			kept++
+		}
+	}
+	require.InDelta(t, 500, kept, 60)
+	require.InDelta(t, 500, moved, 60)
+	c.lag(0, 5)
+	require.Less(t, c.until(t, c.isWhole), 10*time.Second)
+}
+
+func TestAGatewayThatStaysSlowLosesAllAndIsTriedAgainByStages(t *testing.T) {
+	c := newCluster(6)
+	c.lag(time.Minute, 5)
+	require.Equal(t, 3*Round, c.until(t, func() bool { return len(c.table.Gateways) == 5 }))
 	c.run(100)
-	require.Len(t, c.table.Gateways, 16, "two zones have nobody to spare")
+	require.Equal(t, map[string]uint32{c.reports[5].Address: 0}, c.table.Eighths)
+	require.Equal(t, "slow", c.Why(c.reports[5].Address))
+	c.lag(0, 5)
+	require.InDelta(t, 10, c.until(t, func() bool { return len(c.table.Gateways) == 6 }).Seconds(), 1)
+	require.EqualValues(t, 2, c.table.Eighths[c.reports[5].Address])
+	require.Less(t, c.until(t, c.isWhole), 5*time.Second)
+}
+
+func TestSlowGatewaysServeWholeOnceTheOthersHaveFailed(t *testing.T) {
+	c := newCluster(2)
+	c.lag(time.Minute, 1)
+	c.run(10)
+	require.Equal(t, addresses(1), c.table.Gateways)
+	c.reports[0].Fit = false
+	c.run(unfitRounds)
+	require.Equal(t, addresses(2)[1:], c.table.Gateways)
+	require.Empty(t, c.table.Eighths)
+}
+
+func TestLatenessThatMostShareMovesNothingThoughItEndsUnevenly(t *testing.T) {
+	c := newCluster(6)
+	before := c.table
+	c.lag(2*time.Second, 0, 1)
+	c.run(1)
+	c.lag(2*time.Second, 2, 3, 4, 5)
+	c.run(100)
+	c.lag(0, 0, 1, 2, 3)
+	c.run(2)
+	c.lag(0, 4, 5)
+	c.run(1)
+	require.Same(t, before, c.table)
 }
 
 func TestAFailedZonesFoldersGoToTheStandbysThatTheirMembersKnew(t *testing.T) {
@@ -200,6 +266,29 @@ func TestAPlacedFolderGoesToItsStandbyToo(t *testing.T) {
 	require.Equal(t, []string{homes[0], standby(before, 7, homes[1])}, Of(c.table, 7, 12))
 }
 
+func TestThePlannerIsTheFirstGatewayThatIsWell(t *testing.T) {
+	c := newCluster(6)
+	for _, report := range c.reports[1:] {
+		report.TableId = 1
+	}
+	c.run(1)
+	require.Equal(t, addresses(6)[1], c.planner, "the first has restarted")
+	c.lag(time.Second, 1)
+	c.reports = slices.Delete(c.reports, 2, 3)
+	c.run(freshRounds + 1)
+	require.Equal(t, addresses(6)[3], c.planner)
+}
+
+func TestAGatewayThatWasCutOffDropsNoneThatItHasYetToHearAgain(t *testing.T) {
+	c := newCluster(24)
+	before, all := c.table, c.reports
+	c.reports = all[:8]
+	c.run(40)
+	c.reports = all[:14]
+	c.run(2)
+	require.Same(t, before, c.table)
+}
+
 func TestANewPlannerWaitsForEveryoneToReport(t *testing.T) {
 	old := newCluster(4)
 	c := &cluster{table: old.table, zones: old.zones, reports: old.reports[:1]}
@@ -207,30 +296,6 @@ func TestANewPlannerWaitsForEveryoneToReport(t *testing.T) {
 	c.reports = old.reports
 	c.run(1)
 	require.Same(t, old.table, c.table)
-}
-
-func TestAGatewayRestsOnlyIfItAloneStaysSlow(t *testing.T) {
-	c := newCluster(16)
-	c.lag(time.Second, 15)
-	c.run(slowRounds - 1)
-	require.Len(t, c.table.Gateways, 16, "one bad moment")
-	c.run(1)
-	require.Equal(t, addresses(15), c.table.Gateways)
-	c.lag(0, 15)
-	c.run(slowRest - 1)
-	require.Len(t, c.table.Gateways, 15)
-	c.run(1)
-	require.Len(t, c.table.Gateways, 16, "it is tried again")
-
-	c.lag(farLag, 0, 1, 6, 7)
-	c.run(restingRounds)
-	require.Len(t, c.table.Gateways, 15, "one at a time")
-	c.run(10 * restingRounds)
-	require.Len(t, c.table.Gateways, 14, "an eighth at most")
-	c.lag(time.Second, 0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11)
-	c.lag(time.Minute, 12)
-	c.run(10 * restingRounds)
-	require.Len(t, c.table.Gateways, 16, "past capacity, every gateway is needed")
 }
 
 func TestABusyFolderIsWidenedAndNarrowedWithItsWork(t *testing.T) {
@@ -247,14 +312,6 @@ func TestABusyFolderIsWidenedAndNarrowedWithItsWork(t *testing.T) {
 	require.Equal(t, 1, widthAt(100*easyWork, 3))
 	require.Equal(t, 1, widthAt(0, 3))
 	require.Empty(t, c.table.Placed)
-}
-
-func TestAGatewayThatLagsOnFarMoreProcessorTimeKeepsItsDevices(t *testing.T) {
-	c := newCluster(8)
-	c.lag(time.Second, 7)
-	c.reports[7].Cores = 1.5
-	c.run(10 * restingRounds)
-	require.Len(t, c.table.Gateways, 8)
 }
 
 func TestMembersOfOtherHomesStayWhenAGatewayLeaves(t *testing.T) {
@@ -276,43 +333,4 @@ func TestMembersOfOtherHomesStayWhenAGatewayLeaves(t *testing.T) {
 		}
 		require.Less(t, moved, must*5/4, "in folders of %d", members)
 	}
-}
-
-func TestGatewaysThatStoodInForAZoneAreNotBlamedForTheirBacklog(t *testing.T) {
-	c := newCluster(24)
-	all := c.reports
-	c.reports = all[8:]
-	c.run(silentRounds)
-	for _, report := range all {
-		report.Cores = 2
-	}
-	c.run(20)
-	c.reports = all
-	c.lag(30*time.Second, 8, 9, 10, 11, 12, 23)
-	all[23].Cores = 1 // It is starved too.
-	c.run(slowRounds + 2)
-	require.Equal(t, addresses(23), c.table.Gateways)
-}
-
-func TestAFailureEndsOnlyTheRestsThatItMust(t *testing.T) {
-	c := newCluster(24)
-	c.lag(2*time.Second, 16, 17, 18, 19, 20, 21, 22, 23)
-	c.run(slowRounds)
-	c.reports[0].Fit = false
-	c.run(unfitRounds)
-	after := c.table
-	require.Equal(t, addresses(17)[1:], after.Gateways)
-	c.run(2 * slowRounds)
-	require.Same(t, after, c.table)
-}
-
-func TestAZoneThatWasSlowIsSoonTriedAgain(t *testing.T) {
-	c := newCluster(24)
-	c.lag(2*time.Second, 16, 17, 18, 19, 20, 21, 22, 23)
-	c.run(slowRounds)
-	c.lag(0, 16, 17, 18, 19, 20, 21, 22, 23)
-	c.run(shortRest)
-	require.Len(t, c.table.Gateways, 16)
-	c.run(1)
-	require.Len(t, c.table.Gateways, 24)
 }

@@ -1,6 +1,7 @@
 package homes
 
 import (
+	"maps"
 	"slices"
 	"testing"
 	"time"
@@ -22,6 +23,7 @@ type studio struct {
 
 	moves, commits, relays, deliveries int
 	work                               map[string]float64
+	onRound                            func(at time.Duration)
 }
 
 func newStudio(t *testing.T, gateways int, change func(*workload.Workload)) *studio {
@@ -44,10 +46,10 @@ func (s *studio) tell() {
 	if s.told == s.table {
 		return
 	}
-	before := s.told
+	differs := Differs(s.told, s.table)
 	s.told = s.table
 	for device, counts := range s.counts {
-		if before != nil && !slices.ContainsFunc(counts, func(c *wire.MemberCount) bool { return !before.Placed[c.Folder].EqualVT(s.table.Placed[c.Folder]) }) {
+		if !differs(counts) {
 			continue
 		}
 		chosen := Choose(s.table, counts).Addresses
@@ -69,6 +71,9 @@ func (s *studio) play(start, end time.Duration) {
 	costs, next := map[int]int{}, Round
 	for save := range s.plan.AllSaves() {
 		if save.Due >= next {
+			if s.onRound != nil {
+				s.onRound(next)
+			}
 			s.endRound(costs)
 			if clear(costs); next == start {
 				s.moves, s.commits, s.relays, s.deliveries, s.work = 0, 0, 0, 0, map[string]float64{}
@@ -96,7 +101,7 @@ func (s *studio) endRound(costs map[int]int) {
 	for folder, cost := range costs {
 		members := len(s.plan.Shares[folder].Members)
 		for gateway, here := range s.members[folder] {
-			folders[gateway] = append(folders[gateway], &wire.FolderWork{Folder: uint64(folder), Members: uint32(members), Work: Work(float64(cost), here, members)})
+			folders[gateway] = append(folders[gateway], &wire.FolderWork{Folder: uint64(folder), Members: uint32(members), Work: Work(float64(cost)/Round.Seconds(), here, members)})
 		}
 	}
 	for _, report := range s.reports {
@@ -124,4 +129,22 @@ func TestAtPeakRelaysAreFewGatewaysEvenAndFoldersStill(t *testing.T) {
 		require.Less(t, s.busiestOverMean(), 1.35, "hashing alone gives 1.85")
 		require.Less(t, s.moves, s.plan.Devices/100)
 	}
+}
+
+func TestALateGatewaySoonLosesAThirdOfItsWork(t *testing.T) {
+	s := newStudio(t, 24, func(*workload.Workload) {})
+	const start, spell = 10 * time.Second, 2 * Round
+	s.onRound = func(at time.Duration) {
+		if s.lag(0, 5); at > start && at <= start+spell {
+			s.lag(2*margin, 5)
+		}
+		if at == start+spell+Round {
+			clear(s.work)
+		}
+	}
+	s.play(start, start+4*time.Second)
+	late, other := s.work[s.reports[5].Address], slices.Sorted(maps.Values(s.work))[12]
+	t.Logf("it has %.2f of the median's work, after %d moves", late/other, s.moves)
+	require.Less(t, late, 0.7*other)
+	require.Contains(t, s.table.Gateways, s.reports[5].Address)
 }

@@ -10,18 +10,21 @@ import (
 )
 
 // Round is how often gateways report, and the planner plans. Counting rounds, and not time, means that a paused planner blames nobody.
-const Round = time.Second
+const Round = time.Second / 2
 
 const (
-	// firstRounds let every gateway find a new planner before it plans.
-	firstRounds = 2
+	// firstRounds let a gateway that has just started hear from the others before it plans.
+	firstRounds = 5
 	// smoothingRounds is how far back work is averaged.
-	smoothingRounds = 8
+	smoothingRounds = 16
+	// Down to placedShare only the busiest folders leave a gateway, which takes few handshakes.
+	placedShare = 0.75
 	// forgottenPart is the share of the mean gateway's work below which a folder is left to hashing.
 	forgottenPart = leastPart / 8
 )
 
-// Planner turns the gateways' reports into a table. The zero value is ready. It is not safe for concurrent use.
+// Planner turns the gateways' reports into a table. Every gateway has one, which hears all the reports, so any can take over at once.
+// The zero value is ready. It is not safe for concurrent use.
 type Planner struct {
 	rounds  int
 	roster  roster
@@ -29,30 +32,50 @@ type Planner struct {
 	total   float64
 }
 
-// Hear notes a report, and says whether the last table took its gateway into account.
-func (p *Planner) Hear(report *wire.HomeReport) (planned bool) {
-	g := p.roster.gateway(report.Address)
-	g.report, g.silent = report, 0
-	return g.planned
+// Hear notes a report.
+func (p *Planner) Hear(report *wire.HomeReport) { p.roster.gateway(report.Address).hear(report) }
+
+// EndRound returns the gateway that should plan, if there is one. zones is as in wire.HomeTable.
+func (p *Planner) EndRound(zones map[string]string) (planner string) {
+	p.rounds++
+	p.averageWork()
+	p.roster.endRound(zones, p.total < easyWork*float64(len(zones)))
+	for _, address := range slices.Sorted(maps.Keys(zones)) {
+		if planner == "" || p.roster.gateways[address].unsuitability() < p.roster.gateways[planner].unsuitability() {
+			planner = address
+		}
+	}
+	return planner
 }
 
-// Plan ends a round. It returns before itself if nothing should change. zones is as in wire.HomeTable.
+// Plan follows EndRound. It returns before itself if nothing should change.
 func (p *Planner) Plan(before *wire.HomeTable, zones map[string]string) *wire.HomeTable {
-	p.averageWork()
-	if p.rounds++; p.rounds <= firstRounds {
+	shares := p.roster.shares()
+	if p.rounds <= firstRounds || len(shares) == 0 {
 		return before
 	}
-	table := &wire.HomeTable{Id: before.GetId(), Gateways: p.roster.endRound(before.GetGateways(), zones), Zones: zones}
-	if len(table.Gateways) == 0 {
-		return before
+	table := &wire.HomeTable{Id: before.GetId(), Zones: zones, Eighths: map[string]uint32{}}
+	for _, address := range slices.Sorted(maps.Keys(shares)) {
+		kept, was := eighthsFor(shares[address]), Eighths(before, address)
+		if kept == was+1 && kept < whole { // Each change has every gateway go through all its devices.
+			kept = was
+		}
+		if kept < whole {
+			table.Eighths[address] = kept
+		}
+		if kept > 0 {
+			table.Gateways = append(table.Gateways, address)
+		}
 	}
-	table.Placed = place(before.GetPlaced(), table, slices.SortedFunc(maps.Values(p.folders), busiestFirst), p.total)
+	table.Placed = place(before.GetPlaced(), table, shares, slices.SortedFunc(maps.Values(p.folders), busiestFirst), p.total)
 	if table.EqualVT(before) {
 		return before
 	}
 	table.Id = rand.Uint64()
 	return table
 }
+
+func eighthsFor(share float64) uint32 { return min(uint32(share/placedShare*whole), whole) }
 
 func (p *Planner) averageWork() {
 	const fresh = 1.0 / smoothingRounds
@@ -63,13 +86,13 @@ func (p *Planner) averageWork() {
 	if p.folders == nil {
 		p.folders = map[uint64]*wire.FolderWork{}
 	}
-	for _, report := range p.roster.reports() {
-		p.total += fresh * report.Work
-		for _, f := range report.Busiest {
+	for _, g := range p.roster.fresh() {
+		p.total += fresh * g.report.Work
+		for _, f := range g.report.Busiest {
 			p.folders[f.Folder] = &wire.FolderWork{Folder: f.Folder, Members: f.Members, Work: p.folders[f.Folder].GetWork() + fresh*f.Work}
 		}
 	}
-	least := forgottenPart * max(p.total/float64(len(p.roster.gateways)), easyWork)
+	least := forgottenPart * max(p.total/float64(max(len(p.roster.gateways), 1)), easyWork)
 	maps.DeleteFunc(p.folders, func(_ uint64, f *wire.FolderWork) bool { return f.Work < least })
 }
 
@@ -80,7 +103,7 @@ func (p *Planner) Why(address string) string {
 		return "draining"
 	case !g.failed:
 		return "slow"
-	case g.silent > 1:
+	case !g.isFresh():
 		return "silent"
 	}
 	return "unfit"

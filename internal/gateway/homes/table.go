@@ -4,6 +4,7 @@
 // A folder's homes follow from rendezvous hashing, one for every 13 members.
 // That cannot keep the busiest folders apart, so a Planner places those few.
 // Each home has a standby in another zone, which takes all its members while it does not serve.
+// A slow gateway has a smaller share: its busiest folders are placed elsewhere first, and then the others go to their standbys.
 package homes
 
 import (
@@ -24,6 +25,8 @@ const (
 	crowd = 100
 	// MostConnections is how many homes one device is given.
 	MostConnections = 8
+	// whole is the eighths of a gateway that keeps all its folders.
+	whole = 8
 )
 
 // Choose gives a device one home for each of its folders, and its standby. Past MostConnections, the rest have none.
@@ -82,6 +85,9 @@ func hashed(table *wire.HomeTable, folder uint64, members int) []string {
 		all = slices.Collect(maps.Keys(table.Zones))
 	}
 	homes := make([]string, min(leastWidth(members), len(all)))
+	if len(homes) == len(all) {
+		return served(table, folder, slices.Sorted(slices.Values(all)))
+	}
 	for i := range homes {
 		homes[i] = draw(all, folder^uint64(i)<<32, func(gateway string) bool { return !slices.Contains(homes[:i], gateway) })
 	}
@@ -91,20 +97,47 @@ func hashed(table *wire.HomeTable, folder uint64, members int) []string {
 // served replaces the homes that do not serve with their standbys.
 func served(table *wire.HomeTable, folder uint64, homes []string) []string {
 	for i, home := range homes {
-		if !slices.Contains(table.Gateways, home) {
+		if !slices.Contains(table.Gateways, home) || !keeps(table, home, folder) {
 			homes[i] = standby(table, folder, home)
 		}
 	}
 	return homes
 }
 
+// Eighths returns how many eighths of its folders a gateway keeps, if it has not failed.
+func Eighths(table *wire.HomeTable, gateway string) uint32 {
+	if eighths, isSlow := table.GetEighths()[gateway]; isSlow {
+		return eighths
+	}
+	return whole
+}
+
+// keeps reports whether a folder is within the share of a gateway that serves.
+func keeps(table *wire.HomeTable, gateway string, folder uint64) bool {
+	eighths := Eighths(table, gateway)
+	return eighths == whole || xxh3.HashStringSeed(gateway, ^folder)%whole < uint64(eighths)
+}
+
 // standby is the same whether or not the home, and the rest of its zone, still serve. It is empty for a lone gateway.
 func standby(table *wire.HomeTable, folder uint64, home string) string {
 	seed := xxh3.HashStringSeed(home, folder)
-	if far := draw(table.Gateways, seed, func(gateway string) bool { return !sameZone(table.Zones, gateway, home) }); far != "" {
-		return far
+	for _, willDo := range []func(string) bool{
+		func(other string) bool { return !sameZone(table.Zones, other, home) && keeps(table, other, folder) },
+		func(other string) bool { return other != home && keeps(table, other, folder) },
+	} {
+		if drawn := draw(table.Gateways, seed, willDo); drawn != "" {
+			return drawn
+		}
 	}
-	return draw(table.Gateways, seed, func(gateway string) bool { return gateway != home })
+	return draw(table.Gateways, seed, func(other string) bool { return other != home })
+}
+
+// Differs returns a test for the devices to which two tables may give other homes. Most tables only place a few folders.
+func Differs(a, b *wire.HomeTable) func([]*wire.MemberCount) bool {
+	hashAlike := a != nil && b != nil && slices.Equal(a.Gateways, b.Gateways) && maps.Equal(a.Zones, b.Zones) && maps.Equal(a.Eighths, b.Eighths)
+	return func(counts []*wire.MemberCount) bool {
+		return !hashAlike || slices.ContainsFunc(counts, func(c *wire.MemberCount) bool { return !a.Placed[c.Folder].EqualVT(b.Placed[c.Folder]) })
+	}
 }
 
 func sameZone(zones map[string]string, a, b string) bool {

@@ -44,3 +44,6 @@ func Summarize(folders []*wire.FolderWork) (total float64, busiest []*wire.Folde
 func busiestFirst(a, b *wire.FolderWork) int {
 	return cmp.Or(cmp.Compare(b.Work, a.Work), cmp.Compare(a.Folder, b.Folder))
 }
+
+// IsHeavy reports whether so much work may be what keeps a gateway's machine busy.
+func IsHeavy(work float64) bool { return work >= easyWork }

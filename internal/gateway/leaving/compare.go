@@ -43,12 +43,6 @@ func (v View) countSpared(answers []Peer) int {
 	})
 }
 
-// countBrisk counts the gateways that would do better than one whose path to the block servers crawls.
-// One that has lost those servers asks less of its peers: their crawl may be long over.
-func (v View) countBrisk(answers []Peer) int {
-	return count(answers, func(p Peer) bool { return p.Welcoming && !p.Crawls && !v.hideBlocks(p.DoubtedBlockServers) })
-}
-
 // ownFault returns the stale groups that another gateway hears from.
 func (v View) ownFault(answers []Peer) []uint32 {
 	return slices.DeleteFunc(slices.Clone(v.Stale), func(group uint32) bool {

@@ -1,4 +1,5 @@
 // Package leaving decides whether a gateway's devices would do better elsewhere. It has no clock or network.
+// It judges only silence. Whether a gateway is too slow is for package homes to say.
 //
 // An election or a burst troubles every gateway, and moving the fleet would only add its handshakes to that.
 // So a gateway blames itself only by comparison with the others, and is slow to if many of them are troubled too.
@@ -27,7 +28,6 @@ type View struct {
 	Fresh, Stale []uint32 // The metadata groups, the control group among them.
 	Layout       *placement.Layout
 	Lost         []string // The block servers that have had ample time to answer.
-	Crawls       bool     // Content hardly moves between it and them.
 	Starved      bool     // Of processor time, so any silence may be its own.
 }
 
@@ -62,7 +62,7 @@ func (j *Judge) Believes(v View) bool {
 }
 
 // Troubled reports whether the verdict depends on the peers.
-func (v View) Troubled() bool { return len(v.Stale) > 0 || v.hideBlocks(v.Lost) || v.Crawls }
+func (v View) Troubled() bool { return len(v.Stale) > 0 || v.hideBlocks(v.Lost) }
 
 // Decide ends a check that took so long.
 func (j *Judge) Decide(took time.Duration, v View, peers []Peer) Verdict {
@@ -77,10 +77,6 @@ func (j *Judge) Decide(took time.Duration, v View, peers []Peer) Verdict {
 		return j.last
 	}
 	now, spared := Verdict{Failed: v.ownFault(answers), Blockless: v.cutOffFromBlocks(answers)}, v.countSpared(answers)
-	if v.Crawls && !v.hideBlocks(v.Lost) {
-		brisk := v.countBrisk(answers)
-		spared, now.Blockless = min(spared, brisk), now.Blockless || brisk > 0
-	}
 	if j.spell = j.spell.after(took, len(now.Failed) > 0 || now.Blockless, len(peers)-spared, len(peers)); j.spell.mayPass() || !v.isUseless() && !hasRefuge(spared, peers) {
 		return Verdict{Shared: true}
 	}

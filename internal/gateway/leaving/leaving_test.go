@@ -61,15 +61,3 @@ func TestSilentPeersDoNotLengthenAGatewaysWait(t *testing.T) {
 	}
 	require.InDelta(t, 5*time.Second, waited, float64(check))
 }
-
-func TestAPeerThatHasCrawledIsARefugeOnlyFromACut(t *testing.T) {
-	peers := answering(&wire.Standing{Welcoming: true, Crawls: true}, &wire.Standing{Welcoming: true, DoubtedBlockServers: []string{"x", "y"}})
-	require.True(t, seeing(nil, nil, "x", "y").cutOffFromBlocks(peers))
-	require.Zero(t, seeing(nil, nil).countBrisk(peers))
-	peers = append(peers, answering(&wire.Standing{Welcoming: true, DoubtedBlockServers: []string{"x"}})...)
-	require.Equal(t, 1, seeing(nil, nil).countBrisk(peers))
-}
-
-func TestAGatewayThatHasCrawledYieldsToNoPeerThatIsSendingItsOwnDevicesAway(t *testing.T) {
-	require.Zero(t, seeing(nil, nil).countBrisk(answering(&wire.Standing{Welcoming: false})))
-}

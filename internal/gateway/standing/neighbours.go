@@ -34,10 +34,10 @@ type Neighbours struct {
 }
 
 type neighbour struct {
-	stop         context.CancelFunc
-	standing     *wire.Standing
-	asked, heard time.Time
-	client       *rpc.Client
+	stop                context.CancelFunc
+	standing            *wire.Standing
+	asked, heard, taken time.Time
+	client              *rpc.Client
 }
 
 func (n *neighbour) silent() bool { return time.Since(n.heard) >= silentAfter }
@@ -119,26 +119,27 @@ func (all *Neighbours) Ask(ctx context.Context, m *wire.ClusterMap, since time.T
 	return peers
 }
 
-// InTouch returns a moment at or after which one of them was hearing from every metadata group.
-func (all *Neighbours) InTouch() (latest time.Time) {
-	all.mu.Lock()
-	defer all.mu.Unlock()
-	for _, n := range all.known {
-		if n.standing.GetWelcoming() && n.asked.After(latest) {
-			latest = n.asked
-		}
-	}
-	return latest
-}
-
-// PlannerBefore returns the first gateway that answers, if it comes before an address.
-func (all *Neighbours) PlannerBefore(first string) (planner *rpc.Client) {
+// Reports returns the news of each that has answered since the last call.
+func (all *Neighbours) Reports() (reports []*wire.HomeReport) {
 	all.mu.Lock()
 	defer all.mu.Unlock()
 	for address, n := range all.known {
-		if address < first && time.Since(n.heard) < longSilence {
-			first, planner = address, n.client
+		if n.heard.After(n.taken) {
+			report := &wire.HomeReport{Fit: n.standing.Welcoming} // The last release has no more to say.
+			if n.taken = n.heard; n.standing.Report != nil {
+				report = n.standing.Report.CloneVT()
+			}
+			report.Address, reports = address, append(reports, report)
 		}
 	}
-	return planner
+	return reports
+}
+
+func (all *Neighbours) client(address string) *rpc.Client {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	if n := all.known[address]; n != nil {
+		return n.client
+	}
+	return nil
 }

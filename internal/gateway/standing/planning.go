@@ -5,55 +5,65 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"vouch/internal/gateway/homes"
+	"vouch/internal/gateway/peak"
 	"vouch/internal/identity"
 	"vouch/internal/rpc"
 	"vouch/internal/wire"
 )
 
-// Planning is one gateway's part in agreeing on who serves, and on homes. The first gateway by address plans for all.
-// Nothing but speed rests on their agreeing, so two planners, or none, do no harm. The zero value is ready.
-type Planning struct {
-	table atomic.Pointer[wire.HomeTable]
+const hopelessLag = time.Second
 
-	mu      sync.Mutex
-	planner *homes.Planner // Nil unless this gateway is the planner.
+// Planning is one gateway's part in agreeing on who serves, and on homes. Each hears every other's report, and takes its table from
+// the first by address that is well. Nothing but speed rests on their agreeing, so two planners, or none, do no harm. The zero value is ready.
+type Planning struct {
+	Peak peak.Meter
+	// Own is this gateway's latest report.
+	Own atomic.Pointer[wire.HomeReport]
+
+	table   atomic.Pointer[wire.HomeTable]
+	planner homes.Planner
+
+	mu              sync.Mutex
+	round, answered int // A reply to an earlier round must not replace a later one's table.
 }
 
 // Table returns nil until there is one.
 func (p *Planning) Table() *wire.HomeTable { return p.table.Load() }
 
-// Report ends a round at a gateway that does not plan. The planner may be nil.
-func (p *Planning) Report(ctx context.Context, planner *rpc.Client, report *wire.HomeReport) {
-	p.mu.Lock()
-	p.planner = nil
-	p.mu.Unlock()
-	if planner == nil {
-		return
-	}
-	ctx, cancel := context.WithTimeout(ctx, homes.Round)
-	defer cancel()
-	if table, err := wire.GatewayHomes.Do(ctx, planner, report); err == nil && len(table.Gateways) > 0 {
-		p.table.Store(table.CloneVT())
-	}
+// TooSlow reports whether this gateway has lost all its share, and that has not helped.
+func (p *Planning) TooSlow() bool {
+	own := p.Own.Load()
+	return homes.Eighths(p.Table(), own.GetAddress()) == 0 && time.Duration(own.GetLagNs()) > hopelessLag
 }
 
-// Plan ends a round at the planner. It returns the gateways that have become homes, and why each that has left did.
-func (p *Planning) Plan(own *wire.HomeReport, m *wire.ClusterMap) (joined []string, left map[string]string) {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	if p.planner == nil {
-		p.planner = new(homes.Planner)
-	}
+// EndRound waits for nobody, and must not overlap itself. It calls changed after any new table.
+// At the planner it returns the gateways that have become homes, and why each that has left did.
+func (p *Planning) EndRound(ctx context.Context, own *wire.HomeReport, others *Neighbours, m *wire.ClusterMap, changed func()) (joined []string, left map[string]string) {
+	p.Own.Store(own)
 	zones := map[string]string{}
 	for _, address := range m.Addresses(identity.Gateway) {
 		zones[address] = m.Servers[slices.IndexFunc(m.Servers, func(s *wire.Server) bool { return s.Address == address })].ZoneKey()
 	}
-	p.planner.Hear(own)
-	before := p.table.Load()
+	for _, report := range append(others.Reports(), own) {
+		p.planner.Hear(report)
+	}
+	p.round++
+	planner, round, before := p.planner.EndRound(zones), p.round, p.Table()
+	if client := others.client(planner); client != nil {
+		go func() {
+			ctx, cancel := context.WithTimeout(ctx, longSilence)
+			defer cancel()
+			if table, err := wire.GatewayHomes.Do(ctx, client, own); err == nil && len(table.Gateways) > 0 {
+				p.adopt(table.CloneVT(), round, changed)
+			}
+		}()
+		return nil, nil
+	}
 	after := p.planner.Plan(before, zones)
-	p.table.Store(after)
+	p.adopt(after, round, changed)
 	left = map[string]string{}
 	for _, address := range missingFrom(after.GetGateways(), before.GetGateways()) {
 		left[address] = p.planner.Why(address)
@@ -61,15 +71,24 @@ func (p *Planning) Plan(own *wire.HomeReport, m *wire.ClusterMap) (joined []stri
 	return missingFrom(before.GetGateways(), after.GetGateways()), left
 }
 
+func (p *Planning) adopt(table *wire.HomeTable, round int, changed func()) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if round > p.answered {
+		if p.answered = round; table.GetId() != p.Table().GetId() {
+			p.table.Store(table)
+			changed()
+		}
+	}
+}
+
 func missingFrom(list, addresses []string) []string {
 	return slices.DeleteFunc(slices.Clone(addresses), func(address string) bool { return slices.Contains(list, address) })
 }
 
-// Hear never answers with a table that was made without the gateway that asks, which would send all its devices away.
-func (p *Planning) Hear(_ context.Context, _ *rpc.Conn, report *wire.HomeReport) (*wire.HomeTable, error) {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	if table := p.table.Load(); p.planner != nil && p.planner.Hear(report.CloneVT()) && table != nil && table.Id != report.TableId {
+// Tell answers a gateway that takes this one for the planner.
+func (p *Planning) Tell(_ context.Context, _ *rpc.Conn, report *wire.HomeReport) (*wire.HomeTable, error) {
+	if table := p.Table(); table != nil && table.Id != report.TableId {
 		return table, nil
 	}
 	return &wire.HomeTable{}, nil
