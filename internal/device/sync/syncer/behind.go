@@ -2,36 +2,78 @@ package syncer
 
 import (
 	"fmt"
+	"sync/atomic"
 	"time"
+
+	"vouch/internal/wire"
 )
 
-// promptly is how soon a connected device should show a change.
-const promptly = 10 * time.Second
+const (
+	// promptly is how soon a connected device should show a change.
+	promptly = 10 * time.Second
+	// transitMemory is how long the last update stands for those that are on their way.
+	transitMemory = 3 * time.Second
+)
 
 // backlog is how far behind a device is, and what may explain it.
 type backlog struct {
-	news, content   time.Duration // The longest that either has waited.
-	catchingUp      time.Duration
-	narrow, limited bool
+	news, content            time.Duration // The longest that either has waited.
+	transit                  time.Duration // How old the last update was when it came.
+	catchingUp               time.Duration
+	narrow, limited, starved bool
+}
+
+// transit times updates from their commit. A starved device's backlog is mostly in queues that it cannot see.
+type transit struct{ last atomic.Pointer[arrival] }
+
+type arrival struct {
+	at  time.Time
+	age time.Duration
+}
+
+// noteArrival leaves out what was committed before the device connected.
+func (s *Syncer) noteArrival(update *wire.Update) {
+	if len(update.Revisions) == 0 {
+		return
+	}
+	committed := update.Revisions[0].TimeNs
+	if age := time.Duration(s.LastContact() - committed); age > time.Second && s.contact.precedes(committed) {
+		s.transit.last.Store(&arrival{time.Now(), age})
+	}
 }
 
 func (s *Syncer) backlog() (b backlog) {
-	if b.news, b.narrow = s.link.Backlog(); b.narrow {
-		b.content, b.limited = time.Duration(s.lag().GetLongestMs())*time.Millisecond, s.down.limit.Load() != nil
+	b.news, b.narrow = s.link.Backlog()
+	b.content, b.limited = time.Duration(s.lag().GetLongestMs())*time.Millisecond, s.down.limit.Load() != nil
+	if last := s.transit.last.Load(); last != nil && time.Since(last.at) < transitMemory {
+		b.transit = last.age
 	}
 	b.catchingUp = s.catchUps.longest()
+	b.starved = b.late() > promptly/2 && s.starved() // Before the promise is broken, and not after.
 	return b
+}
+
+func (b backlog) late() time.Duration { return max(b.news, b.transit) + b.content }
+
+// Excuse is what the status says of a connected device that is itself too slow for its folders, or is empty.
+func (s *Syncer) Excuse() string {
+	if !s.link.Status().Connected {
+		return ""
+	}
+	return s.backlog().excuse()
 }
 
 // excuse says why the device itself is late with others' changes, or is empty. A large file takes long on any link, so content alone is no sign.
 func (b backlog) excuse() string {
 	late, why := b.content, "its link is too slow for its folders"
 	switch {
+	case b.starved && !b.narrow:
+		late, why = b.late(), "it gets too little processor time for its folders"
 	case b.news > promptly:
 		late, why = max(b.news, b.content), "its processor or disk is too slow for its folders"
 	case b.catchingUp > promptly:
 		return fmt.Sprintf("this device has been catching up for %v, and shows others' changes late meanwhile: there are more than its link or processor takes in at once", b.catchingUp.Truncate(time.Second))
-	case b.content <= promptly || !b.narrow:
+	case !b.narrow || b.content <= promptly && !b.starved:
 		return ""
 	case b.limited:
 		why = "its link, or `vouch limit --download`, is too slow for its folders"

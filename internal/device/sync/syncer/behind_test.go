@@ -20,7 +20,7 @@ func (l lagging) Lag() *wire.Lag { return &wire.Lag{Files: 1, LongestMs: l.by.Mi
 
 func TestADeviceThatIsItselfTooSlowSaysSo(t *testing.T) {
 	s := New(Config{})
-	s.reporter = lagging{by: time.Minute}
+	s.reporter, s.starved = lagging{by: time.Minute}, func() bool { return false }
 	require.Empty(t, s.backlog().excuse(), "a large file on a fast link")
 	s.SetLimits(0, 64<<10)
 	require.Contains(t, s.backlog().excuse(), "is 1m0s behind with others' changes, because its link, or `vouch limit")
@@ -78,5 +78,26 @@ func TestADeviceThatListsItsFilesForLongSaysSo(t *testing.T) {
 		require.Contains(t, s.backlog().excuse(), "has been catching up for 15s")
 		time.Sleep(6 * time.Second)
 		require.Empty(t, s.backlog().excuse())
+	})
+}
+
+func TestAStarvedDeviceSaysSoBeforeItIsLate(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s, starved := New(Config{}), false
+		s.core, s.live, s.starved = new(learner), &session{ctx: t.Context()}, func() bool { return starved }
+		s.contact.made(&wire.Welcome{TimeNs: time.Now().UnixNano()})
+		time.Sleep(time.Minute)
+		arrives := func(age time.Duration) string {
+			s.onUpdate(&wire.Update{Revisions: []*wire.Revision{{TimeNs: time.Now().Add(-age).UnixNano()}}})
+			return s.backlog().excuse()
+		}
+		require.Empty(t, arrives(6*time.Second), "the servers may be to blame")
+		starved = true
+		require.Equal(t, "this device is 6s behind with others' changes, because it gets too little processor time for its folders", arrives(6*time.Second))
+		time.Sleep(transitMemory)
+		require.Empty(t, arrives(time.Hour), "it was away then")
+		require.Empty(t, arrives(3*time.Second))
+		s.reporter = lagging{by: 3 * time.Second}
+		require.Contains(t, s.backlog().excuse(), "is 6s behind")
 	})
 }

@@ -22,6 +22,12 @@ func (c *contact) made(welcome *wire.Welcome) {
 	c.gatewayNs, c.user, c.from, c.till = welcome.TimeNs, welcome.User, time.Now(), time.Time{}
 }
 
+func (c *contact) precedes(timeNs int64) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.gatewayNs != 0 && c.gatewayNs < timeNs
+}
+
 func (c *contact) lost() {
 	c.mu.Lock()
 	defer c.mu.Unlock()

@@ -120,6 +120,7 @@ func (s *Syncer) learnSnapshot(ctx context.Context, folder uint64) error {
 func (s *Syncer) onUpdate(update *wire.Update) {
 	s.inSession(func(ctx context.Context) {
 		var err error
+		s.noteArrival(update)
 		if s.catchUps.note(update.Folder, update.More); !update.NeedsSnapshot {
 			bytes := wire.DataBytes(update.Blocks...)
 			err = s.core.Learn(update)

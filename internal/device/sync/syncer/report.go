@@ -22,7 +22,9 @@ func (s *Syncer) supply(folder uint64, hash wire.Hash) ([]byte, error) {
 }
 
 func (s *Syncer) lag() *wire.Lag {
-	if s.reporter == nil {
+	if s.cfg.Lag != nil {
+		return s.cfg.Lag()
+	} else if s.reporter == nil {
 		return &wire.Lag{}
 	}
 	return s.reporter.Lag()

@@ -15,6 +15,7 @@ import (
 	"vouch/internal/link"
 	"vouch/internal/neighbours"
 	"vouch/internal/rpc"
+	"vouch/internal/runqueue"
 	"vouch/internal/wire"
 )
 
@@ -35,6 +36,8 @@ type Config struct {
 	Instance uint64
 	// Restrictions, if set, outlast the client.
 	Restrictions Restrictions
+	// Lag, if set, stands in for the reporter's on a device without one.
+	Lag func() *wire.Lag
 	// Site is needed only in one.
 	Site neighbours.Host
 }
@@ -58,6 +61,8 @@ type Syncer struct {
 	problems *problems
 	contact  contact
 	catchUps catchUps
+	transit  transit
+	starved  func() bool
 	access   atomic.Pointer[access]
 	welcomed chan struct{} // Closed once the device has been told its folders.
 
@@ -83,6 +88,7 @@ func New(cfg Config) *Syncer {
 	cfg.Logger = cmp.Or(cfg.Logger, slog.Default())
 	s := &Syncer{
 		cfg:       cfg,
+		starved:   runqueue.Starved,
 		welcomed:  make(chan struct{}),
 		followers: map[uint64]context.CancelFunc{},
 		followed:  map[uint64]chan struct{}{},
@@ -198,6 +204,9 @@ func (s *Syncer) Wait(ctx context.Context, wait func(context.Context) error) err
 	}
 	for {
 		err := wait(ctx)
+		if err == nil {
+			s.transit.last.Store(nil)
+		}
 		if err == nil || !clock.Sleep(ctx, 50*time.Millisecond) {
 			return err
 		}
@@ -227,7 +236,7 @@ func (s *Syncer) Received() int64 { return s.down.total.Load() }
 // Status reports on the connection, and on work that keeps failing.
 func (s *Syncer) Status() (Connection, []report.Problem) {
 	connection, problems := s.link.Status(), s.problems.list(s.core.Subscriptions())
-	if excuse := s.backlog().excuse(); connection.Connected && excuse != "" {
+	if excuse := s.Excuse(); excuse != "" {
 		problems = append(problems, report.Problem{Path: ".", Message: excuse})
 	}
 	s.mu.Lock()
