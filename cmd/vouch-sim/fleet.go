@@ -130,6 +130,7 @@ func prepareCommand() *cobra.Command {
 	port := cmd.Flags().Int("port", 7400, "the first port to use on each host")
 	neighbourPort := cmd.Flags().Uint16("neighbour-port", 0, "the first of the ports at which a host's full devices listen (default: any)")
 	patience := cliutil.DurationFlag(cmd, "patience", 0, "how long devices have for each step after the run; by default its length and a minute")
+	skipRefill := cmd.Flags().Bool("skip-refill", false, "check the blocks without waiting for wiped servers to be whole again")
 	shards := cmd.Flags().Int("shards", 0, "metadata shards (default 16)")
 	own := cmd.Flags().Bool("own-servers", false, "start and harm the servers yourself, with vouch-sim server KIT/NAME/server.toml")
 	cmd.RunE = func(_ *cobra.Command, args []string) error {
@@ -153,6 +154,7 @@ func prepareCommand() *cobra.Command {
 		layout.OwnServers, layout.Cluster.Shards, layout.RoundTrip.Duration = *own, *shards, flags.roundTrip
 		layout.NearGateways, layout.FullYield, layout.QuietCores = *near, flags.fullYield, int(flags.quietCores)
 		layout.NeighbourPort, layout.Patience.Duration, layout.Profile = int(*neighbourPort), *patience, flags.profile
+		layout.SkipRefill = *skipRefill
 		if err := layout.Prepare(*dir); err != nil {
 			return err
 		}

@@ -43,6 +43,15 @@ func TestEachEventOfAZoneHitsAllOfItsServers(t *testing.T) {
 	require.Equal(t, map[string]string{"z1": "meta1 block1 block4 gateway1 ", "z2": "meta2 block2 gateway2 ", "z3": "meta3 block3 gateway3 "}, zones)
 }
 
+func TestSavesBesideSlowDevicesAreReportedApart(t *testing.T) {
+	const slowly = `{ at = "0s", lasts = "3s", kind = "slow", role = "device" }, { at = "1s", lasts = "1s", kind = "offline", count = 2, scattered = true }`
+	r, code := run(t, build(t), "run", write(t, t.TempDir(), "w.toml", small(3, slowly)), "--dir", t.TempDir())
+	require.Zero(t, code, r.Violations)
+	require.GreaterOrEqual(t, r.Starvation.Devices, 3, "those of one of its two processes")
+	require.Less(t, r.Starvation.Untouched.Count, r.SmallToLast.Count/2, "every device is in the one folder")
+	require.Less(t, r.Starvation.AmongOthers.Count, r.SmallToLast.Count)
+}
+
 func TestACommitCrossesTheDistanceBetweenZones(t *testing.T) {
 	needRoot(t)
 	r, code := run(t, build(t), "run", write(t, t.TempDir(), "w.toml", creating(0, 100, "zones = 3")), "--dir", t.TempDir(), "--zone-round-trip", "60ms")

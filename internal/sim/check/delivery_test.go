@@ -33,6 +33,16 @@ func watched(sizes []int64, sightings ...Sighting) (*History, *Folder) {
 func TestPromiseFourIsAboutReadingAndNotHearing(t *testing.T) {
 	const small, large = SmallFile, SmallFile + 1
 	heard, heardBoth := []Sighting{saw(20, Learned, 1)}, []Sighting{saw(20, Learned, 1), saw(120, Learned, 2)}
+	slow := func(device int32, starvedFrom int, said ...int) func(*History) {
+		return func(h *History) {
+			h.Starved = map[int32][]Span{device: {{at(starvedFrom), at(30_000)}}}
+			for ends := range slices.Chunk(said, 2) {
+				for from := ends[0]; from < ends[1]; from += 500 {
+					h.Confessions = append(h.Confessions, Confession{Span{at(from), at(from + 500)}, device})
+				}
+			}
+		}
+	}
 	away := func(from, to int, device int32) func(*History) {
 		return func(h *History) { h.Outages = []Outage{{Span: Span{at(from), at(to)}, Device: device}} }
 	}
@@ -62,6 +72,13 @@ func TestPromiseFourIsAboutReadingAndNotHearing(t *testing.T) {
 		"another device was away":            {[]int64{small}, heard, []Sighting{saw(31_000, Shown, 1)}, away(50, 30_000, 2), Late{Small: 1}},
 		"a partition": {[]int64{small}, heard, []Sighting{saw(39_000, Shown, 1)},
 			func(h *History) { h.Partitions = []Span{{at(50), at(30_000)}} }, Late{Excused: 1}},
+		"starved, and it said so":                {[]int64{small}, heard, []Sighting{saw(20_000, Shown, 1)}, slow(watcher, 0, 6000, 19_500), Late{Confessed: 1}},
+		"starved, and it said so too late":       {[]int64{small}, heard, []Sighting{saw(20_000, Shown, 1)}, slow(watcher, 0, 11_000, 20_000), Late{Small: 1}},
+		"starved, and it stopped saying so":      {[]int64{small}, heard, []Sighting{saw(20_000, Shown, 1)}, slow(watcher, 0, 6000, 18_000), Late{Small: 1}},
+		"starved, and it said so now and then":   {[]int64{small}, heard, []Sighting{saw(20_000, Shown, 1)}, slow(watcher, 0, 6000, 12_000, 14_000, 20_000), Late{Small: 1}},
+		"starved, and it said nothing":           {[]int64{small}, heard, []Sighting{saw(10_500, Shown, 1)}, slow(watcher, 0), Late{Small: 1}},
+		"it said so, and was starved only later": {[]int64{small}, heard, []Sighting{saw(20_000, Shown, 1)}, slow(watcher, 11_000, 6000, 20_000), Late{Small: 1}},
+		"another was starved, and said so":       {[]int64{small}, heard, []Sighting{saw(20_000, Shown, 1)}, slow(2, 0, 6000, 20_000), Late{Small: 1}},
 		"within the clocks' error": {[]int64{small}, heard, []Sighting{saw(10_030, Shown, 1)},
 			func(h *History) { h.ClockError = 20 * time.Millisecond }, Late{}},
 	} {

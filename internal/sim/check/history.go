@@ -48,7 +48,10 @@ type History struct {
 	Partitions []Span
 	// Slowed is, by device, when its link was. That excuses nothing. It comes from the plan, and is not merged.
 	Slowed map[int32][]Span
-	Kept   []Kept
+	// Starved is, by device, when its machine was short of processor time. It comes from the plan and the machines, and is not merged.
+	Starved     map[int32][]Span
+	Confessions []Confession
+	Kept        []Kept
 	// MissingBlocks is how many retained blocks had no good copy at the end.
 	MissingBlocks int
 	Collected     bool // A collection ran.
@@ -231,6 +234,7 @@ func (h *History) Merge(other *History) {
 	}
 	h.Outages = append(h.Outages, other.Outages...)
 	h.Partitions = append(h.Partitions, other.Partitions...)
+	h.Confessions = append(h.Confessions, other.Confessions...)
 	h.Kept = append(h.Kept, other.Kept...)
 	h.Collected = h.Collected || other.Collected
 	h.MissingBlocks += other.MissingBlocks

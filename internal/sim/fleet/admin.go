@@ -133,6 +133,12 @@ func (m *machine) lookUpBlocks(ctx context.Context) (collect.Health, error) {
 			blocks.Add(uint64(len(keys)))
 			err = inParallel(ctx, 64, slices.Collect(maps.Keys(byFolder)), func(folder uint64, ctx context.Context) error {
 				absent, err := m.admin.Blocks.Present(ctx, folder, 0, byFolder[folder])
+				if m.SkipRefill { // A block that had two copies may have one until then, which is read instead.
+					absent = slices.DeleteFunc(absent, func(hash wire.Hash) bool {
+						data, err := m.admin.Blocks.Get(ctx, folder, hash)
+						return err == nil && wire.Sum(data) == hash
+					})
+				}
 				missing.Add(uint64(len(absent)))
 				return err
 			})

@@ -101,6 +101,7 @@ func (l *load) run(ctx context.Context) error {
 	stopObserving := meanwhile(ctx,
 		func(ctx context.Context) { l.beat(ctx, l.nameOf(l.Loads[l.index]), l.gauge.Pulse) },
 		func(ctx context.Context) { l.profile(ctx, filepath.Dir(l.dir), loadName(l.index), profileSelf) },
+		l.watchStatus,
 	)
 	defer stopObserving()
 	l.play(ctx)
@@ -131,6 +132,17 @@ func (l *load) run(ctx context.Context) error {
 		l.crashed(fmt.Errorf("%s could not read the logs back, so its folders will seem to have lost saves: %w", l.loadParty(l.index), err))
 	}
 	return l.reach(ctx, phaseAudited)
+}
+
+// watchStatus is for light devices. Each full one watches its own.
+func (l *load) watchStatus(ctx context.Context) {
+	confesses := map[int]func() bool{}
+	for number, d := range l.devices {
+		if d, isLight := d.(*light.Device); isLight {
+			confesses[number] = d.Confesses
+		}
+	}
+	l.recorder.WatchStatus(ctx, confesses)
 }
 
 // takeTraffic records what its devices' sockets have carried since the last call. A bed counts for the sites itself.

@@ -35,6 +35,7 @@ type machine struct {
 	part
 	host, dir, deviceDir string
 	servers              []*server
+	playing              chan struct{}  // Closed once the start is known.
 	admin                *cluster.Admin // Only on the leading machine.
 }
 
@@ -44,7 +45,7 @@ func RunMachine(ctx context.Context, kit *Kit, host, dir, deviceDir string, prog
 	if !slices.Contains(kit.Machines(), host) {
 		return fmt.Errorf("the kit has nothing for %s: its machines are %s", host, strings.Join(kit.Machines(), ", "))
 	}
-	m := &machine{part: part{Kit: kit, meter: newMeter()}, host: host, dir: dir, deviceDir: deviceDir}
+	m := &machine{part: part{Kit: kit, meter: newMeter()}, host: host, dir: dir, deviceDir: deviceDir, playing: make(chan struct{})}
 	began := time.Now()
 	m.onPhase = func(phase string) {
 		fmt.Fprintf(progress, "%6.1fs  %s\n", time.Since(began).Seconds(), inWords(phase))
@@ -100,10 +101,14 @@ func (m *machine) runLoad(ctx context.Context, index int) error {
 	if m.FullYield && index >= m.lightLoads() {
 		launcher = []string{"chrt", "--idle", "0"}
 	}
+	if len(m.slowings(index)) > 0 {
+		launcher = append(launcher, "setsid")
+	}
 	process, err := child.StartThrough(launcher, filepath.Join(m.dir, name+".log"), nil, "load", m.Dir, strconv.Itoa(index), filepath.Join(m.deviceDir, "devices"))
 	if err != nil {
 		return err
 	}
+	defer meanwhile(ctx, func(ctx context.Context) { m.slowLoad(ctx, index, process) })()
 	return await(ctx, name, process)
 }
 
@@ -148,6 +153,7 @@ func (m *machine) run(ctx context.Context) error {
 	if err := m.awaitStart(ctx); err != nil {
 		return err
 	}
+	close(m.playing)
 	stopObserving := m.observe(ctx)
 	defer stopObserving()
 	if err := m.play(ctx); err != nil {
@@ -169,8 +175,12 @@ func (m *machine) checkServers(ctx context.Context) error {
 	if err := m.reach(ctx, phaseDismissed); err != nil {
 		return err
 	}
-	if err := m.awaitServers(ctx, readyTimeout+3*m.Plan.Duration.Duration); err != nil {
-		m.crashed(err)
+	if !m.SkipRefill {
+		if err := m.awaitServers(ctx, readyTimeout+3*m.Plan.Duration.Duration); err != nil {
+			m.crashed(err)
+		}
+	} else if m.Leads(m.host) {
+		m.warn("the run did not wait for every server to be ready again, so one good copy of a block passed")
 	}
 	if err := m.reach(ctx, phaseRecovered); err != nil {
 		return err

@@ -24,9 +24,6 @@ const (
 	rotBits = 8
 	// restartPause is how long a server that ended by itself stays down, as under a service manager.
 	restartPause = time.Second
-	// A slow server runs for slowTurn at a time, and for one part in slowdown of all time.
-	slowTurn = 2 * time.Millisecond
-	slowdown = 5
 )
 
 // server keeps one server's process running, except when the workload says otherwise.
@@ -119,22 +116,15 @@ func (s *server) signal() {
 	}
 }
 
-// limpUntil is sleepUntil, during which a slow server takes its turns. Each rest is measured
-// from the turn before it, so that late timers do not give the server more than its share.
+// limpUntil is sleepUntil, during which a slow server takes its turns.
 func (s *server) limpUntil(ctx context.Context, at time.Duration) bool {
-	rest := func(resting bool) {
-		s.mu.Lock()
-		defer s.mu.Unlock()
-		s.resting = resting
-		s.signal()
-	}
-	left := func() time.Duration { return s.machine.start.Add(at).Sub(s.machine.recorder.Now()) }
-	for began := time.Now(); s.events[workload.Slow] > 0 && left() > 0 && ctx.Err() == nil; { // Only this goroutine changes events.
-		time.Sleep(slowTurn)
-		rest(true)
-		time.Sleep(min((slowdown-1)*time.Since(began), left()))
-		began = time.Now()
-		rest(false)
+	if s.events[workload.Slow] > 0 { // Only this goroutine changes events.
+		s.machine.limp(ctx, serverTurn, at, func(resting bool) {
+			s.mu.Lock()
+			defer s.mu.Unlock()
+			s.resting = resting
+			s.signal()
+		})
 	}
 	return s.machine.sleepUntil(ctx, at)
 }

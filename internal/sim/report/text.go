@@ -43,6 +43,10 @@ func (r *Report) WriteText(out io.Writer) error {
 	}
 	row("up to 1 MiB", r.SmallToLast)
 	row("  of which, after the acknowledgment", r.Acknowledged)
+	if s := r.Starvation; s.Devices > 0 {
+		row(fmt.Sprintf("  those that touch none of the %d starved devices", s.Devices), s.Untouched)
+		row("  from and to the other devices", s.AmongOthers)
+	}
 	for _, group := range slices.Concat(r.SmallFiles, r.ByFolderRate, r.ByDistance) {
 		row("up to 1 MiB, "+group.Name, group.Latency)
 	}
@@ -141,7 +145,8 @@ func (r *Report) WriteText(out io.Writer) error {
 	line("Small saves: %d over 250 ms, %d over 1 s, %d over 10 s", r.SmallOver.QuarterSecond, r.SmallOver.Second, r.SmallOver.TenSeconds)
 	middle, end := r.Timeline[(len(r.Timeline)-1)/2], r.Timeline[len(r.Timeline)-1]
 	line("Saves on their way: %d uncommitted and %d unread halfway, %d and %d at the end", middle.Uncommitted, middle.Unread, end.Uncommitted, end.Unread)
-	line("Deliveries over 10 s after acknowledgment: %d unheard of, %d small and %d large unreadable, %d excused", r.Late.News, r.Late.Small, r.Late.Large, r.Late.Excused)
+	line("Deliveries over 10 s after acknowledgment: %d unheard of, %d small and %d large unreadable, %d excused, %d on starved devices that said so",
+		r.Late.News, r.Late.Small, r.Late.Large, r.Late.Excused, r.Late.Confessed)
 	line("%d conflict copies, %d saves dropped, %d failed, %d set aside", r.ConflictCopies, r.Dropped, r.Failed, r.SetAside)
 	if b := r.Blocks; b != nil {
 		line("%d blocks, %d missing (%s)", b.Blocks, b.Missing, map[bool]string{true: "every copy was read", false: "looked up on two servers each"}[b.Read])

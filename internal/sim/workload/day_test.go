@@ -18,7 +18,7 @@ func TestOnlyAScatteredEventStrikesItsVictimsInTurn(t *testing.T) {
 
 func TestKeysThatAnEventCannotUseAreRefused(t *testing.T) {
 	for events, complaint := range map[string]string{
-		`{ kind = "offline", lasts = "5s", scattered = true }`:                             "can be scattered",
+		`{ kind = "power_cut", lasts = "5s", scattered = true }`:                           "can be scattered",
 		`{ kind = "bit_flip", scattered = true }`:                                          "can be scattered",
 		`{ kind = "offline", files = 5 }`:                                                  "takes no files",
 		`{ kind = "power_cut", files = -5 }`:                                               "files is -5",

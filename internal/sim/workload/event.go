@@ -21,7 +21,7 @@ type Event struct {
 	// Folders, if set, is how many of the busiest get all of a burst's excess.
 	Folders int   `toml:"folders"`
 	Bytes   int64 `toml:"bytes"`
-	// Scattered strikes the victims one by one for as long as the event lasts.
+	// Scattered strikes the victims one by one for as long as the event lasts. Those that go offline all leave at once, and return one by one.
 	Scattered bool `toml:"scattered"`
 	// SameDevices takes the victims of the event listed before this one.
 	SameDevices bool `toml:"same_devices"`
@@ -119,6 +119,8 @@ func (e Event) check(w Workload, before Event) (p problems) {
 	case !e.Kind.HitsServers():
 		p.unless(e.Role == "", "%s takes no role", e.Kind)
 		p.unless(e.Zone == "", "%s takes no zone", e.Kind)
+	case e.Zone == "" && e.Role == identity.Device:
+		p.unless(e.Kind == Slow, "%s hits only servers", e.Kind)
 	case e.Zone == "":
 		p.unless(slices.Contains(Roles, e.Role), "%s needs a role, one of %v, or a zone", e.Kind, Roles)
 	default:
@@ -128,7 +130,7 @@ func (e Event) check(w Workload, before Event) (p problems) {
 	p.unless(e.Kind != SiteCut || e.count() <= w.Sites.Count, "site_cut hits %d sites, but sites.count is %d", e.count(), w.Sites.Count)
 	p.unless(e.Kind != BadSources || w.Sites.Count > 0, "bad_sources needs [sites], since only there do devices have neighbours")
 	p.unless(e.Kind != SlowSources || w.Sites.DeviceMbit > 0, "slow_sources needs sites.device_mbit, of which it leaves a tenth")
-	p.unless(!e.Scattered || (e.Kind == BitFlip || e.Kind == RewindTime) && e.Lasts != nil, "only a bit_flip or a rewind_time that lasts can be scattered")
+	p.unless(!e.Scattered || (e.Kind == BitFlip || e.Kind == RewindTime || e.Kind == Offline) && e.Lasts != nil, "only an offline, a bit_flip or a rewind_time that lasts can be scattered")
 	p.unless(e.Files == 0 || e.Kind == PowerCut, "%s takes no files", e.Kind)
 	p.between("files", float64(e.Files), 0, maxArchiveFiles)
 	if e.SameDevices {

@@ -52,7 +52,9 @@ type Hit struct {
 
 // Strike is the event as its nth victim meets it.
 func (h Hit) Strike(nth int) Hit {
-	if h.Scattered {
+	if h.Scattered && h.Kind == Offline {
+		h.To -= (h.To - h.From) / time.Duration(len(h.Victims)) * time.Duration(nth)
+	} else if h.Scattered {
 		h.From += (h.To - h.From) / time.Duration(len(h.Victims)) * time.Duration(nth)
 		h.To = h.From
 	}

@@ -73,6 +73,15 @@ func (p *Process) PID() int { return p.cmd.Process.Pid }
 // Signal does nothing if the process has ended.
 func (p *Process) Signal(signal syscall.Signal) { _ = p.cmd.Process.Signal(signal) }
 
+// SignalGroup also reaches the children of a process that was started through setsid.
+func (p *Process) SignalGroup(signal syscall.Signal) {
+	select {
+	case <-p.Exited:
+	default:
+		_ = syscall.Kill(-p.PID(), signal) // It may be ending.
+	}
+}
+
 // Kill ends the process at once, and waits.
 func (p *Process) Kill() {
 	p.Signal(syscall.SIGKILL)

@@ -2,6 +2,7 @@ package light
 
 import (
 	"slices"
+	"time"
 
 	"vouch/internal/device/rules/entry"
 	"vouch/internal/device/rules/fetch"
@@ -75,7 +76,7 @@ func (d *Device) fallBehind(m *membership, r *wire.Revision) *local {
 	l := m.local(r.File)
 	l.noteRival(r, d.name)
 	if l.latest = r; l.since == 0 && (r.Device != d.name || len(l.ops) == 0) {
-		l.since = min(r.Seq, m.cursor()+1) // A snapshot may have skipped others.
+		l.since, l.heard = min(r.Seq, m.cursor()+1), time.Now() // A snapshot may have skipped others.
 	}
 	if r.Device != d.name && !r.Deleted && r.Content.GetSize() > check.SmallFile {
 		d.awaitStream(l, r, check.PlayAfter)

@@ -2,6 +2,7 @@ package light
 
 import (
 	"sync/atomic"
+	"time"
 
 	"vouch/internal/device/rules/entry"
 	"vouch/internal/device/rules/outbox"
@@ -49,6 +50,7 @@ type local struct {
 	loss     race.Loss      // Not nil once they are.
 	latest   *wire.Revision // The newest that was learned and not shown.
 	since    uint64         // The oldest such that it did not make itself, or zero.
+	heard    time.Time      // When it fell behind.
 	streamed uint64         // The newest that opened before it was whole. An earlier one no longer shows.
 	wanted   bool           // A download is queued or under way.
 	fetching *file          // What that is getting, unless an update has overtaken it.
