@@ -171,7 +171,7 @@ func TestAGatewayThatComesAndGoesReturnsMoreSlowlyEachTime(t *testing.T) {
 func TestASlowGatewayKeepsAShareOfItsFoldersAndTheRestGoToTheirStandbys(t *testing.T) {
 	c := newCluster(24)
 	before, slow := c.table, c.reports[5].Address
-	c.lag(easyMargin*5/2, 5)
+	c.lag(atEase.margin*5/2, 5)
 	c.run(1)
 	require.Same(t, before, c.table, "one bad moment")
 	c.run(1)

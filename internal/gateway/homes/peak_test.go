@@ -136,7 +136,7 @@ func TestALateGatewaySoonLosesAThirdOfItsWork(t *testing.T) {
 	const start, spell = 10 * time.Second, 2 * Round
 	s.onRound = func(at time.Duration) {
 		if s.lag(0, 5); at > start && at <= start+spell {
-			s.lag(2*margin, 5)
+			s.lag(2*underLoad.margin, 5)
 		}
 		if at == start+spell+Round {
 			clear(s.work)

@@ -39,7 +39,7 @@ func (p *Planner) Hear(report *wire.HomeReport) { p.roster.gateway(report.Addres
 func (p *Planner) EndRound(zones map[string]string) (planner string) {
 	p.rounds++
 	p.averageWork()
-	p.roster.endRound(zones, p.total < easyWork*float64(len(zones)))
+	p.roster.endRound(zones, map[bool]temper{true: underLoad, false: atEase}[IsHeavy(p.total/float64(len(zones)))])
 	for _, address := range slices.Sorted(maps.Keys(zones)) {
 		if planner == "" || p.roster.gateways[address].unsuitability() < p.roster.gateways[planner].unsuitability() {
 			planner = address

@@ -5,7 +5,6 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"vouch/internal/gateway/homes"
 	"vouch/internal/gateway/peak"
@@ -13,8 +12,6 @@ import (
 	"vouch/internal/rpc"
 	"vouch/internal/wire"
 )
-
-const hopelessLag = time.Second
 
 // Planning is one gateway's part in agreeing on who serves, and on homes. Each hears every other's report, and takes its table from
 // the first by address that is well. Nothing but speed rests on their agreeing, so two planners, or none, do no harm. The zero value is ready.
@@ -33,11 +30,8 @@ type Planning struct {
 // Table returns nil until there is one.
 func (p *Planning) Table() *wire.HomeTable { return p.table.Load() }
 
-// TooSlow reports whether this gateway has lost all its share, and that has not helped.
-func (p *Planning) TooSlow() bool {
-	own := p.Own.Load()
-	return homes.Eighths(p.Table(), own.GetAddress()) == 0 && time.Duration(own.GetLagNs()) > hopelessLag
-}
+// TooSlow reports whether this gateway has lost all its share.
+func (p *Planning) TooSlow() bool { return homes.Eighths(p.Table(), p.Own.Load().GetAddress()) == 0 }
 
 // EndRound waits for nobody, and must not overlap itself. It calls changed after any new table.
 // At the planner it returns the gateways that have become homes, and why each that has left did.

@@ -50,7 +50,7 @@ type local struct {
 	loss     race.Loss      // Not nil once they are.
 	latest   *wire.Revision // The newest that was learned and not shown.
 	since    uint64         // The oldest such that it did not make itself, or zero.
-	heard    time.Time      // When it fell behind.
+	heard    time.Time      // When it fell behind, or last showed a revision.
 	streamed uint64         // The newest that opened before it was whole. An earlier one no longer shows.
 	wanted   bool           // A download is queued or under way.
 	fetching *file          // What that is getting, unless an update has overtaken it.
