@@ -104,7 +104,7 @@ func TestAReadersQuickSavesOfANewFileLeaveNothingInQuarantine(t *testing.T) {
 }
 
 func TestALostIndexQuarantinesNoRevisionBeneathAnUnsentMove(t *testing.T) {
-	eachWay(t, "in quarantine", func(t *testing.T, s *servers, isMoved bool) bool {
+	bothWays(t, func(t *testing.T, s *servers, isMoved bool) bool {
 		a, b := s.join("a"), s.join("b")
 		rollBack := a.backUpIndex()
 		b.mkdir("shots")

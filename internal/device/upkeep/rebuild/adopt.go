@@ -68,7 +68,10 @@ func (b *Rebuilder) newRun(f *tree.Folder) *run {
 		Rebuilder: b, folder: f, unclaimed: b.unclaimedOf(f), edited: map[uint64]bool{}, needRepair: map[uint64]bool{}, explained: map[uint64]bool{},
 		lacking: map[entry.ContentKey][]uint64{}, unexplained: map[entry.ContentKey][]*mystery{}, judged: map[content.ID]*mystery{},
 		owners: map[uint64]owner{}, unused: map[uint64][]content.ID{}, unsent: map[unsentSave]bool{},
-		recalled: recalled{deletedHere: map[uint64]bool{}, directories: map[spot][]uint64{}, present: map[presence]bool{}, strange: map[entry.ContentKey]bool{}},
+		recalled: recalled{
+			deletedHere: map[uint64]uint64{}, movedHere: map[[2]uint64]bool{},
+			directories: map[spot][]uint64{}, present: map[presence]bool{}, strange: map[entry.ContentKey]bool{},
+		},
 	}
 	for _, found := range r.unclaimed {
 		if found.Version != nil {

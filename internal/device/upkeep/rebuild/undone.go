@@ -58,6 +58,7 @@ func (r *run) lostOps() ([]unsentlog.Op, error) {
 	if len(listed) == 0 || err != nil {
 		return nil, err
 	}
+	r.noteListed(listed)
 	queued := map[string]bool{}
 	r.core.Locked(func() {
 		for o := range r.core.Queue(r.folder, 0) {

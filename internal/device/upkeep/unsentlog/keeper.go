@@ -93,7 +93,7 @@ func (k *Keeper) describe(f *tree.Folder, after uint64) (lines []Op, last uint64
 		saved := entry.KeyOf(o.Op.Content)
 		line := Op{
 			Folder: f.Id, ID: o.Op.Id, Verb: o.Op.Verb, Kind: o.Op.Kind, Path: []byte(k.Core.PathWithin(f, o.Op.Place)),
-			Size: saved.Size, Hashes: saved.Hashes[:], Target: o.Op.Content.GetLinkTarget(),
+			Of: o.Entry, In: o.Op.Place.GetDirectory(), Size: saved.Size, Hashes: saved.Hashes[:], Target: o.Op.Content.GetLinkTarget(),
 		}
 		if o.From != nil {
 			line.From = []byte(k.Core.PathWithin(f, o.From))

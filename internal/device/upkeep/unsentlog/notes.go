@@ -39,6 +39,7 @@ func (k *Keeper) noteOf(e tree.File) *Note {
 	}
 	key := entry.KeyOf(saved)
 	note.Path, note.Size, note.Hashes, note.Target = []byte(k.Core.PathWithin(e.Folder, place)), key.Size, key.Hashes[:], saved.GetLinkTarget()
+	note.Of, note.In = e.ID, place.Directory
 	note.SumUp(place, held)
 	return note
 }

@@ -30,6 +30,7 @@ type Op struct {
 	Verb       wire.Op_Verb `json:",omitempty"`
 	Kind       wire.Kind    `json:",omitempty"`
 	Path, From []byte       `json:",omitempty"` // In the folder.
+	Of, In     uint64       `json:",omitempty"` // The ids of its file, and of the directory that Path led to then.
 	Size       uint64       `json:",omitempty"`
 	Hashes     []byte       `json:",omitempty"` // One hash for the whole content.
 	Target     []byte       `json:",omitempty"`
