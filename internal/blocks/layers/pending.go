@@ -86,16 +86,16 @@ func (p *pending) try(key wire.BlockKey) (stuck bool) {
 
 func (p *pending) remove(key wire.BlockKey) { p.use(key, func(*waiting) { p.blocks.Remove(key) }) }
 
-// askPause is between two askings of whether a cluster is ready for layered blocks.
-const askPause = 10 * time.Second
+// askPause is between two askings of whether a cluster is ready for layered blocks. Patches wait meanwhile, so slow ones are rarer.
+const askPause, askShare = 100 * time.Millisecond, 20
 
 // gates keeps blocks whole until an upgrade has reached all of a shard's servers, and every gateway.
 type gates struct{ byShard sync.Map }
 
 type gate struct {
-	mu      clock.Mutex
-	open    bool
-	askedAt time.Time
+	mu    clock.Mutex
+	open  bool
+	askAt time.Time
 }
 
 func (c *Client) mayLayer(ctx context.Context, folder uint64) bool {
@@ -106,11 +106,13 @@ func (c *Client) mayLayer(ctx context.Context, folder uint64) bool {
 	g := found.(*gate)
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	if !g.open && time.Since(g.askedAt) > askPause {
+	if !g.open && !time.Now().Before(g.askAt) {
+		began := time.Now()
 		ctx, cancel := context.WithTimeout(ctx, shardPatience)
 		defer cancel()
 		reply, _ := c.shards.Layered(ctx, &wire.LayeredRequest{Folder: folder})
-		g.open, g.askedAt = reply.GetTakes() && (reply.Has || c.ReadEverywhere(ctx)), time.Now()
+		g.open = reply.GetTakes() && (reply.Has || c.ReadEverywhere(ctx))
+		g.askAt = time.Now().Add(askPause + askShare*time.Since(began))
 	}
 	return g.open
 }
