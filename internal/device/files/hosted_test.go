@@ -4,6 +4,7 @@ import (
 	"context"
 	"os"
 	"strings"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -18,7 +19,7 @@ import (
 
 // share is a hosted device, and the calls that its Samba makes at the top of the folder.
 type share struct {
-	notes []byte
+	notes *atomic.Value // Each start has its own, since a dead host's timers go on.
 	*member
 	mount      *hosted.FileSystem
 	smbd       files.Process
@@ -27,7 +28,8 @@ type share struct {
 }
 
 func (s *servers) host(name string) *share {
-	h := &share{member: s.join(name)}
+	h := &share{member: s.join(name), notes: new(atomic.Value)}
+	h.notes.Store([]byte(nil))
 	h.stop()
 	h.boot()
 	return h
@@ -40,8 +42,11 @@ func (h *share) boot() {
 	})
 	require.NoError(h.t, err)
 	h.connect()
+	notes := new(atomic.Value)
+	notes.Store(h.notes.Load())
+	h.notes = notes
 	h.mount, h.smbd = hosted.New(hosted.Config{Core: h.Core, Kernel: editors{}, Device: h.name, Overwrites: hosted.Notes{
-		Load: func() ([]byte, error) { return h.notes, nil }, Store: func(data []byte) error { h.notes = data; return nil },
+		Load: func() ([]byte, error) { return notes.Load().([]byte), nil }, Store: func(data []byte) error { notes.Store(data); return nil },
 	}}), newProcess()
 	h.disconnect = h.mount.Connect(h.smbd)
 	top, err := h.Resolve(h.Subscriptions()[0].Name)
@@ -258,7 +263,7 @@ func TestNoRestOfASaveSpreadsAfterAPowerCutInARunOfOverwrites(t *testing.T) {
 		isCut  bool // The run is.
 	}{
 		"within the run":          {func(h *share) { h.edit("doc").resize(0).put(0, "new") }, true},
-		"whose notes are damaged": {func(h *share) { h.edit("doc").resize(0).put(0, "new"); h.notes = []byte("{") }, true},
+		"whose notes are damaged": {func(h *share) { h.edit("doc").resize(0).put(0, "new"); h.notes.Store([]byte("{")) }, true},
 		"that outlasts the run":   {func(h *share) { h.edit("doc").resize(0).put(0, "new"); time.Sleep(2100 * time.Millisecond) }, false},
 		"whose link was lost":     {func(h *share) { h.edit("doc").resize(0).put(0, "new").abandon(); time.Sleep(2100 * time.Millisecond) }, false},
 	} {
