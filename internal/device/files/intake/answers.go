@@ -69,7 +69,7 @@ func (in *Intake) foresee(node vfs.Node) *directory {
 	in.drain(context.Background())
 	foreseen, ok := in.core.Foresee(node)
 	if !ok {
-		in.rest = restFiles
+		in.beginRest()
 		return nil
 	}
 	in.directories[node], in.names = &directory{foreseen, map[string]bool{}}, in.names+1
@@ -108,7 +108,7 @@ func (in *Intake) record(c *call, by *writer) bool {
 	c.At, c.Reached = in.cfg.Clock().UnixNano(), in.queue.reached.Load()
 	if in.log.add(&c.frame); c.Kind != released && in.log.write() != nil {
 		in.spoiled.Store(true)
-		in.rest = restFiles
+		in.beginRest()
 		return false
 	}
 	return true
@@ -199,7 +199,10 @@ func (in *Intake) Symlink(node vfs.Node, name, target string) (vfs.Attr, error) 
 func (in *Intake) admit(p vfs.Process, node vfs.Node, name string, flags int) (*writer, *directory) {
 	count, _ := in.creates.Get(p)
 	in.creates.Add(p, count+1)
-	if in.rest = max(in.rest-1, 0); count < firstCreates || in.rest > 0 || flags&syscall.O_ACCMODE == os.O_RDONLY || finished.SignsOf(name, flags&os.O_APPEND != 0) != 0 {
+	if !in.running.Load() && time.Since(in.createdAt) > time.Second {
+		in.rest, in.lastRest = 0, 0
+	}
+	if in.createdAt, in.rest = time.Now(), max(in.rest-1, 0); count < firstCreates || in.rest > 0 || flags&syscall.O_ACCMODE == os.O_RDONLY || finished.SignsOf(name, flags&os.O_APPEND != 0) != 0 {
 		return nil, nil
 	}
 	if in.writers[p] == nil && !in.isInRoutine(p) {
@@ -228,9 +231,11 @@ func (in *Intake) Create(p vfs.Process, node vfs.Node, name string, flags int, m
 	f := &file{directory: node, path: string(c.text), name: name, by: w, isOpen: true, isMappable: flags&os.O_RDWR != 0}
 	if w.logged != nil && in.take(c, w) {
 		defer in.leave()
-		f.attr, in.files[c.Node], in.credit = in.made(d, c, 0), f, min(in.credit+1, maxCredit)
+		in.earn(1)
+		f.attr, in.files[c.Node] = in.made(d, c, 0), f
 		return f.attr, vfs.Handle(c.Node), nil
 	}
+	in.earn(-firstCost)
 	return in.createFirst(p, c, f)
 }
 

@@ -24,8 +24,10 @@ const (
 	firstNumber = 1 << 39
 	// A run ends at any of these, and the next asks the core afresh.
 	maxLogBytes, maxNames, maxWriters = 8 << 20, 4096, 64
-	// A wait for the core costs what two early answers gain. Below minCredit, so many new files are left to the core.
-	waitCost, minCredit, maxCredit, restFiles = 2, -16, 128, 256
+	// A short wait for the core costs what two early answers gain, and a program's first file in the log four. A long one shows that the core was not idle.
+	waitCost, firstCost, longWait = 2, 4, 16
+	// Below minCredit the next new files are left to the core, twice as many each time.
+	minCredit, maxCredit, minRest, maxRest = -32, 128, 32, 2048
 )
 
 // Core is the file system behind an Intake.
@@ -53,17 +55,18 @@ type Intake struct {
 	workers  sync.WaitGroup
 
 	// gate is held to answer a call, or to wait for the core. So no wait is for calls that came after it. It guards the rest.
-	gate         chan struct{}
-	log          log
-	directories  map[vfs.Node]*directory
-	files        map[vfs.Node]*file // Those in the log. Each has its node's number for its handle.
-	names        int
-	writers      map[vfs.Process]*writer
-	hired        []*actor
-	creates      *simplelru.LRU[vfs.Process, int]
-	broken       map[vfs.Handle]error // Open files that the core has refused.
-	credit, rest int
-	calmAt       time.Time
+	gate              chan struct{}
+	log               log
+	directories       map[vfs.Node]*directory
+	files             map[vfs.Node]*file // Those in the log. Each has its node's number for its handle.
+	names             int
+	writers           map[vfs.Process]*writer
+	hired             []*actor
+	creates           *simplelru.LRU[vfs.Process, int]
+	broken            map[vfs.Handle]error // Open files that the core has refused.
+	credit            int
+	rest, lastRest    int // In files.
+	calmAt, createdAt time.Time
 }
 
 // Before returns an Intake, and changes the configuration of the core that it is to Serve.
@@ -121,10 +124,26 @@ func (in *Intake) drain(ctx context.Context) bool {
 	if in.queue.isEmpty() {
 		return true
 	}
-	if in.credit -= waitCost; in.credit < minCredit {
-		in.credit, in.rest = 0, restFiles
+	if in.queue.behind.Load() < longWait {
+		in.earn(-waitCost)
 	}
 	return in.queue.await(ctx)
+}
+
+func (in *Intake) earn(credit int) {
+	switch in.credit += credit; {
+	case in.credit >= maxCredit:
+		in.credit, in.lastRest = maxCredit, 0
+	case in.credit < minCredit:
+		in.beginRest()
+	}
+}
+
+func (in *Intake) beginRest() {
+	if in.credit = 0; in.rest == 0 {
+		in.rest = min(max(2*in.lastRest, minRest), maxRest)
+		in.lastRest = in.rest
+	}
 }
 
 // disown leaves all that is in the log to a core that has caught up. A restart makes again whatever is in the log and not in the core, so nothing else may change it before.
