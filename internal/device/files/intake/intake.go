@@ -24,10 +24,8 @@ const (
 	firstNumber = 1 << 39
 	// A run ends at any of these, and the next asks the core afresh.
 	maxLogBytes, maxNames, maxWriters = 8 << 20, 4096, 64
-	// A short wait for the core costs what two early answers gain, and a program's first file in the log four. A long one shows that the core was not idle.
-	waitCost, firstCost, longWait = 2, 4, 16
-	// Below minCredit the next new files are left to the core, twice as many each time.
-	minCredit, maxCredit, minRest, maxRest = -32, 128, 32, 2048
+	// A file that begins a series costs what four early answers gain. Below minCredit the next new files are left to the core, twice as many each time.
+	firstCost, minCredit, maxCredit, minRest, maxRest = 4, -128, 128, 64, 4096
 )
 
 // Core is the file system behind an Intake.
@@ -120,15 +118,7 @@ func (in *Intake) lock()  { in.enter(context.Background()) }
 func (in *Intake) leave() { <-in.gate }
 
 // drain waits for the core to hear all that has been answered.
-func (in *Intake) drain(ctx context.Context) bool {
-	if in.queue.isEmpty() {
-		return true
-	}
-	if in.queue.behind.Load() < longWait {
-		in.earn(-waitCost)
-	}
-	return in.queue.await(ctx)
-}
+func (in *Intake) drain(ctx context.Context) bool { return in.queue.isEmpty() || in.queue.await(ctx) }
 
 func (in *Intake) earn(credit int) {
 	switch in.credit += credit; {
