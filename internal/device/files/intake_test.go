@@ -230,7 +230,7 @@ func TestWhatIsUnpackedFromAHeldArchiveIsHeldThroughAKill(t *testing.T) {
 	})
 }
 
-func TestNoCallWaitsForMoreThanTwoBatches(t *testing.T) {
+func TestTheCoreFallsOnlySoFarBehind(t *testing.T) {
 	inBubble(t, func(t *testing.T, s *servers) {
 		j, top, made := inARun(s)
 		before := j.promised.Load()

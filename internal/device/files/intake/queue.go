@@ -16,8 +16,10 @@ import (
 )
 
 const (
-	// The core takes calls a batch at a time, and may be two batches behind. That bounds the wait of any other call.
-	maxBatchCalls, maxBatchBytes = 192, 1 << 20
+	// The core may be this far behind, which bounds the wait of any other call.
+	maxCalls, maxBytes = 384, 2 << 20
+	// It takes so many at a time. Programs wait for one such batch at most, and so stay in their routines.
+	batchCalls = 32
 	// It looks for them at this pace, since waking it would cost a program more than its answer does.
 	pace = 2 * time.Millisecond
 	// A run ends after so many looks in vain.
@@ -43,7 +45,7 @@ type queue struct {
 	reached atomic.Int64 // The core has heard the log up to here.
 
 	mu      sync.Mutex
-	calls   []call
+	calls   []*call
 	bytes   int
 	created time.Time         // When the core last made a file.
 	refused map[vfs.Node]bool // What it has not made, since the first failure.
@@ -56,7 +58,7 @@ func (q *queue) isEmpty() bool { return q.behind.Load() == 0 }
 func (q *queue) push(c *call) {
 	q.behind.Add(1)
 	q.mu.Lock()
-	if q.calls, q.bytes = append(q.calls, *c), q.bytes+len(c.text); len(q.calls) < maxBatchCalls && q.bytes < maxBatchBytes {
+	if q.calls, q.bytes = append(q.calls, c), q.bytes+len(c.text); len(q.calls) < maxCalls && q.bytes < maxBytes {
 		q.mu.Unlock()
 		return
 	}
@@ -72,7 +74,7 @@ func (q *queue) await(ctx context.Context) bool {
 // awaitPlace unlocks the queue.
 func (q *queue) awaitPlace(ctx context.Context, place int) bool {
 	passed := make(chan struct{})
-	q.calls = slices.Insert(q.calls, place, call{passed: passed})
+	q.calls = slices.Insert(q.calls, place, &call{passed: passed})
 	q.mu.Unlock()
 	select {
 	case q.hurry <- struct{}{}:
@@ -86,10 +88,14 @@ func (q *queue) awaitPlace(ctx context.Context, place int) bool {
 	}
 }
 
-func (q *queue) swap(spare []call) (batch []call) {
+func (q *queue) take() (batch []*call) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	batch, q.calls, q.bytes = q.calls, spare[:0], 0
+	batch = q.calls[:min(batchCalls, len(q.calls))]
+	q.calls = q.calls[len(batch):]
+	for _, c := range batch {
+		q.bytes -= len(c.text)
+	}
 	return batch
 }
 
@@ -124,25 +130,25 @@ func (q *queue) refuse(node vfs.Node, err error) {
 
 // replay lasts as long as a run.
 func (in *Intake) replay() {
-	var batch []call
 	looks := time.NewTimer(pace)
 	defer looks.Stop()
 	for idle, closing := 0, in.closing; idle < idleLooks && !in.spoiled.Load() || !in.stop(idle >= idleLooks); looks.Reset(pace) {
-		if in.queue.isEmpty() || idle > 0 || len(batch) < maxBatchCalls/2 {
-			select {
-			case <-in.queue.hurry:
-			case <-looks.C:
-			case <-closing:
-				idle, closing = idleLooks, nil
+		select {
+		case <-in.queue.hurry:
+		case <-looks.C:
+			idle++
+		case <-closing:
+			idle, closing = idleLooks, nil
+		}
+		for isFull := true; isFull; {
+			batch := in.queue.take()
+			for _, c := range batch {
+				in.play(c)
+				idle = 0
 			}
+			isFull = len(batch) == batchCalls
+			clear(batch)
 		}
-		if batch, idle = in.queue.swap(batch), idle+1; len(batch) > 0 {
-			idle = 0
-		}
-		for i := range batch {
-			in.play(&batch[i])
-		}
-		clear(batch)
 	}
 }
 
