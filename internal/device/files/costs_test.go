@@ -12,6 +12,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"vouch/internal/device/rules/finished"
 	core "vouch/internal/device/tree"
 	"vouch/internal/disk"
 )
@@ -116,8 +117,25 @@ func TestHowOftenASmallFileIsRecorded(t *testing.T) {
 			require.Equal(t, 1, timesRecorded(step, file))
 		}
 		require.LessOrEqual(t, timesRecorded(saved, file), 7)
-		require.LessOrEqual(t, fsyncs, 7, "for a lone arrival that is read at once")
+		require.LessOrEqual(t, fsyncs, 5, "for a lone arrival that is read at once")
 	})
+}
+
+func TestHowOftenAFileOfARunIsRecorded(t *testing.T) {
+	// It is recorded as it is made, finished, answered, applied and tidied. A copier's is queued later, by itself.
+	for program, most := range map[string]int{"render": 5, "tar": 6} {
+		inBubble(t, func(t *testing.T, s *servers) {
+			m := s.join("a")
+			writer, a := metered(m), mount(m, true)
+			a.wait()
+			j := a.job(a.member, program)
+			j.saveMany(a.directory(""), "file", 40)
+			j.end(finished.ExitedWith(0))
+			time.Sleep(time.Minute)
+			changes, _ := writer.reset()
+			require.LessOrEqual(t, timesRecorded(changes, s.revisions()[20].File), most, program)
+		})
+	}
 }
 
 func TestABodyThatAnUpdateBroughtInVainIsFreed(t *testing.T) {

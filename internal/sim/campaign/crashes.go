@@ -73,6 +73,13 @@ func (r *round) powerCutInDownload() error {
 	})
 }
 
+func (r *round) powerCutInArrival() error {
+	return r.randomCut(func() {
+		r.peerSaves(r.freshName(), false)
+		r.settleDown()
+	})
+}
+
 func (r *round) powerCutInRepair() error {
 	// After a clean stop no recent edit is applied again, which could mend the rot unseen.
 	if err := r.boot(); err != nil {

@@ -152,6 +152,12 @@ func TestPowerCutAfterEveryDiskOperationOfARemoteRevision(t *testing.T) {
 		}
 	}
 	atEveryCrashPoint(t, "whole", copiedSize, losses, scenario(false))
+	atEveryCrashPoint(t, "new", copiedSize, losses, func(r *round, point int) (bool, error) {
+		return r.cutDuring(point, func() {
+			r.peerSaves(r.freshName(), false)
+			time.Sleep(tidyTime) // Its rounds come by themselves.
+		})
+	})
 	atEveryCrashPoint(t, "patched in place", wire.BlockSize+copiedSize, losses[1:2], scenario(true))
 }
 

@@ -56,6 +56,7 @@ var singleFaults = []fault{
 	{"stream cut short", (*round).streamCutShort},
 	{"stream with a damaged spool", (*round).damagedSpool},
 	{"stream with a stale spool", (*round).staleSpool},
+	{"power cut in an arrival", (*round).powerCutInArrival},
 	{"run cut short", (*round).runCutShort},
 	{"short of resources", (*round).shortOfResources},
 	{"short of resources at work", (*round).shortOfResourcesAtWork},

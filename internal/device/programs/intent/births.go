@@ -5,6 +5,7 @@ import (
 	"os"
 
 	"vouch/internal/device/rules/entry"
+	"vouch/internal/device/rules/finished"
 	"vouch/internal/device/rules/seen"
 	"vouch/internal/device/rules/settle"
 	"vouch/internal/device/tree"
@@ -30,6 +31,9 @@ func (j *Judge) Create(h *Handle, mode fs.FileMode) {
 	likeMkstemp := h.Flags&(os.O_RDWR|os.O_EXCL) == os.O_RDWR|os.O_EXCL && mode.Perm() == 0o600
 	j.births.Add(h.Inode.Number(), birth{tick: j.tick(), author: j.Program(h.Opener), unique: likeMkstemp})
 	h.Inode.Draft().OfNewFile = j.savedOf(h.Inode) != nil
+	if name := h.Use.Writer(finished.ID(h.Opener)); name != "" { // A program in a routine is known already, which spares its first write a record.
+		h.Inode.Draft().Writer = []byte(name)
+	}
 	j.judgeWriter(h.Opener, h, seen.Replace)
 	h.noteWriter(h.Opener)
 }

@@ -157,6 +157,9 @@ func Open(inode uint64, opener ID, watch func(ID) Watch, now time.Time) *Use {
 	if u.isRoutine = isRoutine; !isRoutine {
 		status, u.opener().descriptors = u.watches[opener].Status(), u.watches[opener].Descriptors()
 	}
+	if isRoutine {
+		u.opener().command = status.Command
+	}
 	u.opener().catches, u.orphaned = status.Catches, u.isOrphan(status)
 	if status.Command.has(habits.SyncsStumps) {
 		u.NoteEmptied()

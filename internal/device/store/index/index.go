@@ -59,9 +59,11 @@ type Index struct {
 	preceded bool
 	run      uint64
 
-	guard  sync.Locker
-	table  table
-	change []byte // Pairs since the last Commit.
+	guard    sync.Locker
+	table    table
+	change   []byte // Pairs since the last Commit.
+	isSlight bool
+	pressing uint64 // The position of the last change that was not slight.
 
 	mu        sync.Mutex // Guards the next three. Never held across I/O.
 	stamp     stamp
@@ -205,16 +207,26 @@ func (x *Index) Put(key, value []byte) {
 // Delete removes key, if it is there.
 func (x *Index) Delete(key []byte) { x.Put(key, nil) }
 
+// MarkSlight says that the change in hand only records work which a restart would do again.
+func (x *Index) MarkSlight() { x.isSlight = true }
+
+// IsPressing reports whether any other change is not yet durable. Both need the guard held.
+func (x *Index) IsPressing() bool { return x.pressing > x.testified.Load() || x.failing.Load() }
+
 // Commit ends a change: a crash keeps all of it or none. Call it before freeing
 // the guard. It reports whether there was anything to commit.
 func (x *Index) Commit() bool {
-	if len(x.change) == 0 {
+	isSlight := x.isSlight
+	if x.isSlight = false; len(x.change) == 0 {
 		return false
 	}
 	x.mu.Lock()
 	if x.stamp.position++; x.stamp.run != x.run {
 		x.noteRun()
 		x.stamp.run = x.run
+	}
+	if !isSlight {
+		x.pressing = x.stamp.position
 	}
 	x.unwritten = appendFrame(slices.Grow(x.unwritten, frameHeader+8+len(x.change)), changeFrame, int64(x.stamp.lineage), order.AppendUint64(nil, x.stamp.position), x.change)
 	x.mu.Unlock()

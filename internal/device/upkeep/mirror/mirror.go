@@ -130,9 +130,17 @@ func imageOf(id uint64, e *entry.Entry) image {
 // BodyOf returns the body that an entry's plain copy links to, or zero.
 func BodyOf(e *entry.Entry) uint64 { return imageOf(0, e).body }
 
+// IsFirstArrival reports a colleague's new file that has its bytes, and waits for a round to show it.
+func IsFirstArrival(e *entry.Entry) bool {
+	return e.Saved.GetFresh() && e.Saved.Foreign && e.Earlier == nil && e.Place != nil
+}
+
 // Changed marks the spots that a change has made wrong.
 func (m *Mirror) Changed(change tree.Change) {
 	e, old := change.After, change.Before
+	if IsFirstArrival(e.Entry) { // Its mark is synced with it, so its link needs no sync of its own.
+		m.Mark(e.Folder, e.Place, false)
+	}
 	before, after := imageOf(e.ID, old), imageOf(e.ID, e.Entry)
 	moved, isDir := !old.Place.EqualVT(e.Place), e.Kind == wire.Kind_DIRECTORY
 	if !moved && before.id == after.id && before.body == after.body && entry.SameContent(before.content, after.content) &&

@@ -71,7 +71,10 @@ func (m *Mirror) Update(ctx context.Context) bool {
 	})
 	// A change to files/ must not outlive the mark that would undo it. On a disk
 	// too full for that, the worst result is a wrong link until the next scrub.
-	_ = m.index.Sync()
+	var isPressing bool
+	if m.core.Locked(func() { isPressing = m.index.IsPressing() }); isPressing {
+		_ = m.index.Sync()
+	}
 	parked, allParked := m.park(moved)
 	// A directory sorts before what is in it, and a name that goes before another spelling of it.
 	slices.SortFunc(chores, func(a, b chore) int {

@@ -7,19 +7,25 @@ import (
 	"vouch/internal/device/rules/entry"
 	"vouch/internal/device/store/content"
 	"vouch/internal/device/tree"
+	"vouch/internal/device/upkeep/mirror"
 )
 
 func (r *Rounds) apply() error {
 	var batch []*Tracked
 	var versions []*content.Version
+	var isEcho bool // Only the last round's own rows have asked for this one. They can wait for the tidying.
 	r.core.Locked(func() {
 		batch, r.unapplied = r.unapplied, nil
+		isEcho, r.hasApplied = r.hasApplied && len(batch) == 0 && r.failure == nil && !r.cfg.Index.IsPressing(), len(batch) > 0
 		for _, t := range batch {
 			if !t.Synced {
 				versions = append(versions, t.Version)
 			}
 		}
 	})
+	if isEcho {
+		return nil
+	}
 	var syncErr error
 	if err := Together(func() error {
 		if len(versions) > 0 {
@@ -65,7 +71,12 @@ func (r *Rounds) apply() error {
 				done = append(done, t)
 			}
 		}
-		tree.InChunks(r.core, done, r.noteApplied)
+		tree.InChunks(r.core, done, func(t *Tracked) {
+			if len(done) == 1 && len(t.Holders) == 1 && mirror.IsFirstArrival(r.core.Get(t.Holders[0]).Entry) && !r.core.IsQueued(t.Holders[0]) {
+				r.cfg.Index.MarkSlight()
+			}
+			r.noteApplied(t)
+		})
 	}
 	r.core.Locked(func() { r.unapplied = append(failed, r.unapplied...) })
 	return failure

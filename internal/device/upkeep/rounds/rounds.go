@@ -96,12 +96,13 @@ type Rounds struct {
 	cfg  Config
 	core Core
 
-	tracked   map[uint64]*Tracked
-	unapplied []*Tracked
-	backlog   atomic.Int64          // Those, and the ones that a round is applying. A round that fails forgets them.
-	readAt    time.Time             // When a reader last waited for a sync.
-	spent     map[*Tracked]struct{} // Perhaps no longer needed.
-	failure   error
+	tracked    map[uint64]*Tracked
+	unapplied  []*Tracked
+	backlog    atomic.Int64          // Those, and the ones that a round is applying. A round that fails forgets them.
+	readAt     time.Time             // When a reader last waited for a sync.
+	spent      map[*Tracked]struct{} // Perhaps no longer needed.
+	failure    error
+	hasApplied bool // The last round had versions.
 	// wellWritten exists while rounds succeed. Removing it works on a full disk too.
 	wellWritten flagfile.Marker
 	running     clock.Mutex       // One round at a time. Taken before the core's lock.
