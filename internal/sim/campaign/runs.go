@@ -42,7 +42,7 @@ func (r *round) unpack(trouble func()) {
 			time.Sleep(time.Duration(r.random.IntN(3000)) * time.Microsecond)
 		}
 	}
-	r.settleDown()
+	r.waitWhilePowered(time.Second, r.client.wait) // A disk may go on failing.
 }
 
 // writer returns the process that makes the next save.
