@@ -53,6 +53,7 @@ func damage(t *telling, ann, bob user) {
 	t.claim("and the next one is", true, got(readPage(51)))
 	bob.vouch("resume")
 	t.sync(bob)
+	t.claim("connected, all of it is", brief([]byte(text)), bob.read("offline"))
 
 	remains["read"], remains["cold"] = bob.spoil("read", text, 7), bob.spoil("cold", text, len(text)-1)
 	must(os.Chtimes(bob.stored("touched"), time.Time{}, time.Unix(1e9, 0)))
