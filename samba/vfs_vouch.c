@@ -143,14 +143,6 @@ static int vouch_readlinkat(vfs_handle_struct *handle, const files_struct *dirfs
 	return length;
 }
 
-/* No file has one, and each question would be a request to the device. */
-static SMB_ACL_T vouch_sys_acl_get_fd(vfs_handle_struct *handle, files_struct *fsp, SMB_ACL_TYPE_T type,
-                                      TALLOC_CTX *ctx)
-{
-	errno = EOPNOTSUPP;
-	return NULL;
-}
-
 struct notice {
 	uint32_t action, filter;
 	char path[PATH_MAX];
@@ -196,7 +188,6 @@ static struct vfs_fn_pointers calls = {
     .create_file_fn = vouch_create_file,
     .openat_fn = vouch_openat,
     .close_fn = vouch_close,
-    .sys_acl_get_fd_fn = vouch_sys_acl_get_fd,
     .readlinkat_fn = vouch_readlinkat,
     .get_real_filename_at_fn = vouch_get_real_filename_at,
 };

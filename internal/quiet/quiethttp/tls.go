@@ -1,7 +1,6 @@
 package quiethttp
 
 import (
-	"cmp"
 	"context"
 	"crypto/tls"
 	"net"
@@ -31,10 +30,8 @@ func (l gatheringListener) Accept() (net.Conn, error) {
 
 type gatheringConn struct {
 	net.Conn
-	mu      sync.Mutex     // TLS also writes while it reads.
-	records []byte         // Nil unless they are being gathered.
-	sending sync.WaitGroup // The last that were gathered leave while the next are sealed.
-	failure error
+	mu      sync.Mutex // TLS also writes while it reads.
+	records []byte     // Nil unless they are being gathered.
 }
 
 type gatheringKey struct{}
@@ -50,34 +47,28 @@ func (c *gatheringConn) Write(record []byte) (int, error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.records == nil {
-		c.sending.Wait()
 		return c.Conn.Write(record)
 	}
 	c.records = append(c.records, record...)
 	return len(record), nil
 }
 
-// gather sends all that write makes of some data, once that has returned. A failure closes the connection, since TLS takes those records for sent.
+// gather sends all that write makes of some data, once that has returned.
 func (c *gatheringConn) gather(write func([]byte) (int, error), data []byte) (int, error) {
 	buffer := spare.Borrow(len(data) + len(data)/8)
+	defer spare.GiveBack(buffer)
 	c.mu.Lock()
 	c.records = (*buffer)[:0]
 	c.mu.Unlock()
 	n, err := write(data)
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	records := c.records
-	c.records = nil
-	c.sending.Wait()
-	if err = cmp.Or(err, c.failure); err != nil {
+	if err == nil {
+		_, err = c.Conn.Write(c.records)
+	}
+	if c.records = nil; err != nil { // TLS takes those records for sent.
 		_ = c.Close()
 		return 0, err
 	}
-	c.sending.Go(func() {
-		defer spare.GiveBack(buffer)
-		if _, c.failure = c.Conn.Write(records); c.failure != nil {
-			_ = c.Close()
-		}
-	})
 	return n, nil
 }
