@@ -131,12 +131,30 @@ func (s *Sender) record(ctx context.Context, to Recipient, revisions ...*wire.Re
 
 // failing tells of the errors that http.ServeContent swallows.
 type failing struct {
-	io.ReadSeeker
+	*io.SectionReader
 	fail func(error)
 }
 
+// copyTo writes a range straight from the blocks, which spares each byte a copy.
+func (f failing) copyTo(w io.Writer, length int64) (written int64, _ error) {
+	content, _, _ := f.Outer()
+	start, _ := f.Seek(0, io.SeekCurrent) // That cannot fail.
+	for length = min(length, f.Size()-start); written < length; {
+		rest, err := content.(*reader).from(start + written)
+		if err != nil {
+			f.fail(err)
+			return written, err
+		}
+		n, err := w.Write(rest[:min(int64(len(rest)), length-written)])
+		if written += int64(n); err != nil {
+			return written, err
+		}
+	}
+	return written, nil
+}
+
 func (f failing) Read(into []byte) (int, error) {
-	n, err := f.ReadSeeker.Read(into)
+	n, err := f.SectionReader.Read(into)
 	if err != nil && !errors.Is(err, io.EOF) {
 		f.fail(err)
 	}

@@ -105,19 +105,27 @@ func NewReader(ctx context.Context, blocks Blocks, folder uint64, content *wire.
 }
 
 // ReadAt implements io.ReaderAt, within the content.
-func (r *reader) ReadAt(into []byte, offset int64) (n int, err error) {
+func (r *reader) ReadAt(into []byte, offset int64) (n int, _ error) {
 	for n < len(into) {
-		at := offset + int64(n)
-		if index := int(at / wire.BlockSize); r.block == nil || index != r.index {
-			if r.block == nil || index != r.index+1 {
-				r.stream = &stream{blocks: r.blocks, folder: r.folder, contents: []*wire.Content{r.content}, index: index}
-			}
-			r.index = index
-			if r.block, err = r.stream.next(r.ctx); err != nil {
-				return n, err
-			}
+		rest, err := r.from(offset + int64(n))
+		if err != nil {
+			return n, err
 		}
-		n += copy(into[n:], r.block[at%wire.BlockSize:])
+		n += copy(into[n:], rest)
 	}
 	return n, nil
+}
+
+// from returns the rest of the block that an offset is in.
+func (r *reader) from(offset int64) (_ []byte, err error) {
+	if index := int(offset / wire.BlockSize); r.block == nil || index != r.index {
+		if r.block == nil || index != r.index+1 {
+			r.stream = &stream{blocks: r.blocks, folder: r.folder, contents: []*wire.Content{r.content}, index: index}
+		}
+		r.index = index
+		if r.block, err = r.stream.next(r.ctx); err != nil {
+			return nil, err
+		}
+	}
+	return r.block[offset%wire.BlockSize:], nil
 }

@@ -58,6 +58,11 @@ func (t *transfer) Write(data []byte) (int, error) {
 
 // ReadFrom is io.Copy in larger pieces.
 func (t *transfer) ReadFrom(from io.Reader) (int64, error) {
+	if limited, is := from.(*io.LimitedReader); is {
+		if file, is := limited.R.(failing); is {
+			return file.copyTo(t, limited.N)
+		}
+	}
 	buffer := spare.Borrow(pieceBytes)
 	defer spare.GiveBack(buffer)
 	return io.CopyBuffer(struct{ io.Writer }{t}, from, *buffer)
