@@ -64,6 +64,15 @@ The goal was 50 in a row, and was missed. These ran six at a time. One more fix,
 |---|---|---|---|
 | 11001 to 11050 | `fd047ebe` | 80 to 1,000 | 46 passed. In 11011, 11018, 11032 and 11038 [a healthy revision was quarantined](bugs/a-revision-beneath-an-unsent-move-is-quarantined.md) after a lost or old index. No other rule broke |
 
+### With browsers, shares and the past
+
+Those stories broke no rule in these runs: 200 of their claims were judged in the short ones, and 517 in the long one. The build was just before `00800b43`, at a load of 45 to 230.
+
+| Seeds | Result |
+|---|---|
+| 1, twice; 2; 3 | The second run of 1, and 3, passed. In the others a healthy revision was quarantined after a lost index, offline, under a path that the log lacks. That fits [the open fault](bugs/a-revision-beneath-an-unsent-move-is-quarantined.md), and was not traced |
+| 4, for 90 s | Three healthy saves were marked as following a held save of their job, and one read on an undisturbed mount gave EIO. Not traced |
+
 ## The campaign
 
 `vouch-sim campaign --seed N --faults 100000`.

@@ -16,7 +16,7 @@ Macs and PCs had no way in, and no native client could be tested here. Samba ove
 | Saves by rename | The first step is only shown to the computer, and reaches the core with the second | Longer waits in `settle` hold up the folder and colleagues' revisions, and must end before a silent link is noticed |
 | Temporary names | Ignored on a hosted device | The same waits. Excel's eight hex digits are too like a date to ignore, so colleagues may glimpse one |
 | Resuming | The draft's gaps are tracked. It is released when new bytes have come and no gap is left. After a crash, a sector of zeros counts as a gap | Linux's rule, "only appended to", refuses the writes that a client repeats, and accepts a jump past lost ones |
-| A power cut that takes a whole draft | The first edit of an older file is fsynced, so the rest cannot be written into the last save | Holding edits for some minutes after an unclean start is cheaper, but not sure |
+| A power cut that takes a whole draft | The first edit of an older file is fsynced, so the rest cannot be written into the last save. [A run of them](#runs-of-overwrites) shares one note | Holding edits for some minutes after an unclean start is cheaper, but not sure |
 | A preview that hides a stale editor | Once the computer has been stale, its save is marked, unless it read through a handle open for writing | A conflict copy would follow every hand-over of a Photoshop file. Nothing on the wire tells the two apart |
 | A killed program | Held by declared length or format, and marked if shorter | Marking every new file says nothing |
 | Sharing downloads | The administrator assigns the devices to a site | A site made unasked from a host's name in the hello, which any device could claim |
@@ -56,11 +56,35 @@ With the device paused, the large put kept 68 to 115% on the shared cores, so mu
 With 200 logins on the quiet machine, the host starts in 1.2 s. A 16 KB save is notified to and read by all in 0.15 to 1.2 s, and a save by each reaches all in 2.9 to 6.8 s.
 8 MiB reaches all in 2.0 to 2.6 s, and comes from the servers exactly once.
 
+### Runs of overwrites
+
+Replacing small files was the worst gap. A trace of one replacement showed 18 requests to the device, and one of them, the truncation, took 1.2 to 5 ms in its two fsyncs.
+
+| Option | Why not |
+|---|---|
+| Answer the truncation before it is durable | A cut then leaves new bytes on the old file's tail, in silence |
+| One cheaper fsync for each file, of a ring of notes | Not built. It would have kept part of the wait, and needed its slots freed |
+| **From the fourth overwrite in a directory, one durable note of that directory** | Chosen. After a crash in such a run, the first edit in place of each older file there is held. That is sure, and needless only in that directory |
+
+Three alternating runs of each, on a 32-core EPYC. A star marks those in which its host took processor time away.
+
+| Share of plain Samba's speed | Put 256 MiB | Get it | Put 1,000 of 4 KiB | Replace them | Get them |
+|---|---|---|---|---|---|
+| `6037f355`, earlier | 64, 64, 57* | 71, 88, 66* | 63, 52, 60* | 30, 31, 32* | 69, 74, 67* |
+| `fb663a49`, before | 70, 67, 64* | 84, 97, 86* | 61, 57, 31* | 36, 37, 31* | 74, 68, 71* |
+| `00800b43`, with the note | 67, 66*, 61* | 87, 87*, 71* | 56, 50*, 56* | 48, 51*, 34* | 73, 30*, 57* |
+
+That version also had the module answer Samba's three questions about POSIX ACLs itself. Puts and gets gained nothing, so [it was taken out](share-host-and-tls-no-gain.patch).
+
+The goal of 70% is missed for writing. A replacement now costs what a new file does, about 1.2 ms more than on a bare directory.
+In the trace, taken under load, making the draft and sealing it are about 0.5 ms of that, and Samba waits for both. The rest is mostly its other 16 requests.
+
 ## The long runs
 
 | Run | Result |
 |---|---|
 | This version, `-cuts 250`, seeds 11 to 14: 1,000 cuts of `smbclient` at random bytes, a fifth by ending a process of the host's | 953 revisions, all whole. 194 saves were resumed |
+| With runs of overwrites, `-cuts 250`, seed 21 | 215 revisions, all whole. 42 saves were resumed |
 | This version, `-long`: Linux's client, with 31 cuts | 15 revisions, all whole |
 | `-cuts 125`, seeds 1 to 8: 1,008 cuts of Linux's client | 648 revisions, all whole, of which 305 were resumed. 368 saves failed in the guest, and published no part |
 | `-long`: 320 rounds of `cp`, `rsync` and `git commit`, and 40 conversions by LibreOffice | Nothing held or marked, and no temporary name left elsewhere |
