@@ -10,3 +10,8 @@ Only the reference fleet has the busiest folders unscaled, and hosts that steal 
 ## The second question
 
 **Does a planner that every gateway keeps warm end the collapse that the first shares caused?** Three eighths of the fleet and its load give each gateway the same work, for 124 cores. This machine is too busy to tell.
+
+## The third questions
+
+1. **What do all this round's changes gain over `07e4f053`,** at the peak and in a lost zone, on one set of machines?
+2. **Does the fleet come through what has never been played:** a starved tenth, four times the peak, restarts, and a morning? Three eighths of it go first, to find bugs cheaply.

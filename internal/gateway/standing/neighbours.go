@@ -26,8 +26,8 @@ const (
 // Neighbours keeps asking the other gateways how they are doing.
 type Neighbours struct {
 	Dialer rpc.Dialer
-	// OnSilence is called when one that was answering stops.
-	OnSilence func(address string)
+	// OnSilence is called when one that was answering stops, and again once no starvation would explain that.
+	OnSilence func(address string, long bool)
 
 	mu    sync.Mutex
 	known map[string]*neighbour // By address.
@@ -67,12 +67,15 @@ func (all *Neighbours) Set(ctx context.Context, workers *sync.WaitGroup, address
 
 func (all *Neighbours) poll(ctx context.Context, address string, n *neighbour) {
 	defer n.client.Close()
-	silence := time.AfterFunc(silentAfter, func() { all.OnSilence(address) })
+	silence := time.AfterFunc(silentAfter, func() { all.OnSilence(address, false) })
 	defer silence.Stop()
+	long := time.AfterFunc(longSilence, func() { all.OnSilence(address, true) })
+	defer long.Stop()
 	for ok := true; ok; ok = clock.Sleep(ctx, pollInterval) {
 		asked := time.Now()
 		if standing, err := wire.GatewayStanding.Do(ctx, n.client, &wire.Empty{}); err == nil {
 			silence.Reset(silentAfter)
+			long.Reset(longSilence)
 			all.mu.Lock()
 			n.standing, n.asked, n.heard = standing, asked, time.Now()
 			all.mu.Unlock()

@@ -23,7 +23,8 @@ func TestAGatewayBehindALongQueueStillLearnsHowOthersStand(t *testing.T) {
 		})
 		trust, listener := rpctest.NewTrust(t), rpctest.Listen(t)
 		stop := rpctest.Serve(t, listener, trust.Dialer(identity.Gateway, "far").Credentials, &mux)
-		all := Neighbours{Dialer: trust.Dialer(identity.Gateway, "near"), OnSilence: func(string) {}}
+		silences := make(chan bool, 10)
+		all := Neighbours{Dialer: trust.Dialer(identity.Gateway, "near"), OnSilence: func(_ string, long bool) { silences <- long }}
 		m := &wire.ClusterMap{Servers: []*wire.Server{{Address: listener.Addr().String()}}}
 		var polls sync.WaitGroup
 		t.Cleanup(polls.Wait)
@@ -32,8 +33,15 @@ func TestAGatewayBehindALongQueueStillLearnsHowOthersStand(t *testing.T) {
 		time.Sleep(3 * time.Second)
 		require.True(t, all.Ask(t.Context(), m, began)[0].GetWelcoming())
 		require.Nil(t, all.Ask(t.Context(), m, time.Now())[0].Standing, "that is from before the trouble")
+		require.Len(t, all.Reports(), 1)
+		require.Empty(t, all.Reports(), "there is nothing new")
+		for len(silences) > 0 {
+			require.False(t, <-silences, "it has only been slow")
+		}
 		stop()
 		time.Sleep(longSilence)
+		for !<-silences {
+		}
 		peer := all.Ask(t.Context(), m, began)[0]
 		require.True(t, peer.Silent && peer.Standing == nil)
 	})

@@ -11,7 +11,7 @@ import (
 const (
 	// promptly is how soon a connected device should show a change.
 	promptly = 10 * time.Second
-	// transitMemory is how long the last update stands for those that are on their way.
+	// transitMemory is how long the last update stands for those that are on their way, once its content is here.
 	transitMemory = 3 * time.Second
 )
 
@@ -31,7 +31,7 @@ type arrival struct {
 	age time.Duration
 }
 
-// noteArrival leaves out what was committed before the device connected.
+// noteArrival leaves out what was committed while the device was away.
 func (s *Syncer) noteArrival(update *wire.Update) {
 	if len(update.Revisions) == 0 {
 		return
@@ -45,7 +45,7 @@ func (s *Syncer) noteArrival(update *wire.Update) {
 func (s *Syncer) backlog() (b backlog) {
 	b.news, b.narrow = s.link.Backlog()
 	b.content, b.limited = time.Duration(s.lag().GetLongestMs())*time.Millisecond, s.down.limit.Load() != nil
-	if last := s.transit.last.Load(); last != nil && time.Since(last.at) < transitMemory {
+	if last := s.transit.last.Load(); last != nil && time.Since(last.at) < transitMemory+b.content {
 		b.transit = last.age
 	}
 	b.catchingUp = s.catchUps.longest()

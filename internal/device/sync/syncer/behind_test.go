@@ -99,5 +99,13 @@ func TestAStarvedDeviceSaysSoBeforeItIsLate(t *testing.T) {
 		require.Empty(t, arrives(3*time.Second))
 		s.reporter = lagging{by: 3 * time.Second}
 		require.Contains(t, s.backlog().excuse(), "is 6s behind")
+		time.Sleep(transitMemory)
+		require.Contains(t, s.backlog().excuse(), "is 6s behind", "its content has yet to come")
+
+		s.reporter = nil
+		s.contact.lost()
+		time.Sleep(7 * time.Second)
+		s.contact.made(&wire.Welcome{TimeNs: time.Now().UnixNano()})
+		require.Contains(t, arrives(8*time.Second), "is 8s behind", "a change of gateway is no absence")
 	})
 }

@@ -12,6 +12,7 @@ import (
 type contact struct {
 	mu         sync.Mutex
 	gatewayNs  int64
+	returnedNs int64 // When it first connected, or last did after a long absence.
 	user       string
 	from, till time.Time // till is zero while it is connected.
 }
@@ -19,13 +20,16 @@ type contact struct {
 func (c *contact) made(welcome *wire.Welcome) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	if c.gatewayNs == 0 || !c.till.IsZero() && time.Since(c.till) > promptly {
+		c.returnedNs = welcome.TimeNs
+	}
 	c.gatewayNs, c.user, c.from, c.till = welcome.TimeNs, welcome.User, time.Now(), time.Time{}
 }
 
 func (c *contact) precedes(timeNs int64) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return c.gatewayNs != 0 && c.gatewayNs < timeNs
+	return c.gatewayNs != 0 && c.returnedNs < timeNs
 }
 
 func (c *contact) lost() {
