@@ -11,7 +11,7 @@ import (
 const (
 	// promptly is how soon a connected device should show a change.
 	promptly = 10 * time.Second
-	// transitMemory is how long the last update stands for those that are on their way, once its content is here.
+	// transitMemory is the least time for which a late update stands for those that are on their way, once its content is here.
 	transitMemory = 3 * time.Second
 )
 
@@ -39,13 +39,15 @@ func (s *Syncer) noteArrival(update *wire.Update) {
 	committed := update.Revisions[0].TimeNs
 	if age := time.Duration(s.LastContact() - committed); age > time.Second && s.contact.precedes(committed) {
 		s.transit.last.Store(&arrival{time.Now(), age})
+	} else if last := s.transit.last.Load(); last != nil && time.Since(last.at) > transitMemory { // It may be another folder's.
+		s.transit.last.Store(nil)
 	}
 }
 
 func (s *Syncer) backlog() (b backlog) {
 	b.news, b.narrow = s.link.Backlog()
 	b.content, b.limited = time.Duration(s.lag().GetLongestMs())*time.Millisecond, s.down.limit.Load() != nil
-	if last := s.transit.last.Load(); last != nil && time.Since(last.at) < transitMemory+b.content {
+	if last := s.transit.last.Load(); last != nil && time.Since(last.at) < max(transitMemory, last.age)+b.content {
 		b.transit = last.age
 	}
 	b.catchingUp = s.catchUps.longest()

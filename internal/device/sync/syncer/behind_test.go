@@ -94,7 +94,9 @@ func TestAStarvedDeviceSaysSoBeforeItIsLate(t *testing.T) {
 		require.Empty(t, arrives(6*time.Second), "the servers may be to blame")
 		starved = true
 		require.Equal(t, "this device is 6s behind with others' changes, because it gets too little processor time for its folders", arrives(6*time.Second))
-		time.Sleep(transitMemory)
+		time.Sleep(5 * time.Second)
+		require.NotEmpty(t, s.backlog().excuse(), "the next may be as late")
+		require.Empty(t, arrives(0))
 		require.Empty(t, arrives(time.Hour), "it was away then")
 		require.Empty(t, arrives(3*time.Second))
 		s.reporter = lagging{by: 3 * time.Second}
