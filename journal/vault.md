@@ -5,12 +5,7 @@ So at full size there was no backup.
 
 **Chosen:** one encrypted copy in an S3-compatible store. The shard's row for each block holds its location, so loading the metadata restores the index,
 and the counts of references say when an object is dead. Reed-Solomon across our own servers would halve the disk and still leave nothing after losing them all.
-Dropping local copies is not built.
-
-**Restore points are not in the product.** They are `vault-points.patch`, and all below about points, owners' horizons and restores describes that. After `git apply`, run `go generate ./internal/wire`.
-With it `test/vault`, `test/backup`, `test/e2e` and `test/specimens` passed once or twice, without the race detector, and so did 200 seeds after its last fix but one.
-Still to do: the restore scripts of `test/issues`, since it reworks `backup.Load`; 3,000 seeds; a restore of a million files, whose one measurement was cut off after 140 s; and a stranger's try of the runbook.
-Its test of a destroyed cluster once ended with the device's last file missing on a colleague's. The test had killed that device just after an unsynced save, so the file may only have been held. That was not confirmed, and the test now stops the device cleanly.
+[Cold blocks](cold-blocks.md) has the dropping of local copies.
 
 ## Where the first design changed
 
@@ -46,9 +41,9 @@ The leader pays a lookup for each changed key. Keeping values would save that, a
 `TestTheVaultKeepsEveryRetainedBlockAndNoPurgedOne` runs the real keeper, shard, objects and points under collection's scheduler. It has up to three rival keepers, late and repeated
 requests, purges, dropped history, recalls, lost blocks, an empty mount point and forgetful leaders. A quarter of the seeds each add rollbacks, damaged objects, or restores
 while the old clusters run on. A delete counts as done once it is sent. Points are compared with their groups key for key.
-It has one shard, and its block servers are a map: dropping local copies will need the real stores.
+It has one shard, and its block servers are a map.
 
-`TestRemovingADefenceOfTheVaultBreaksAPromise` takes defences out of the source. With the patch it has twelve, and each is noticed within 80 seeds. Seven more need over a hundred, so
+`TestRemovingADefenceOfTheVaultBreaksAPromise` takes defences out of the source. It has twelve, and each is noticed within 80 seeds. Seven more need over a hundred, so
 package `keeper` stages their races directly, and each of those tests fails without its defence.
 
 ## What S3 is relied on for
@@ -64,8 +59,6 @@ package `keeper` stages their races directly, and each of those tests fails with
 
 ## Figures
 
-All were taken with the patch, which has the measuring tests.
-
 `go test ./test/vault -run TestMeasureAKeeper -v -measure 1`: all servers and the store on one disk of a 32-core AMD EPYC virtual machine, with random bytes.
 Median of three runs, and the worst. Another cluster was saving on the same machine.
 
@@ -76,16 +69,22 @@ Median of three runs, and the worst. Another cluster was saving on the same mach
 
 It stores 1.0075 bytes for each byte of the small blocks.
 
-`-run TestMeasureSaves`, alone there: 800 commits a second for 22 s, one in 21 of 1 MiB, timed to their acknowledgment. The vault is on the servers' own disk. Three runs.
+## Saves beside the vault
 
-| Vault | None | Up | Cut off |
-|---|---|---|---|
-| p99, ms | 15 to 17 | 56 to 107, against a goal of 10% more | 16 to 19 |
+`-run TestMeasureSaves -measure 1`, alone on that machine: 800 commits a second, one in 21 of 1 MiB, timed to their acknowledgment.
 
-It caught up 7 s after it was back.
+At first the vault took their p99 from 16 ms to over 100. The guess was the shared disk. That was only part of it: with the vault in memory the p99 still doubled, in the storing of blocks and in the commit alike.
+The cause was the burst. Each point made its keeper upload ten seconds' blocks at once, and all 16 woke together.
 
-The miss is not explained by a measurement. The guess is that all 16 keepers wake together, and write ten seconds' content to the servers' disk at 1 GB/s.
-Try first: one object at a time on each server while a page is under 5 s old. More servers than four were not measured.
+Now a block leaves when it is 10 s old, so uploads have the pace of the saves, and a point waits for its blocks. Later ones only fill up an object, and keepers rest for random times. The two changes were not measured apart.
+The price is lag: 21 s, from 10.
+
+| p99, ms, against none in the same run | A point's worth at once | As they ripen |
+|---|---|---|
+| The vault on the servers' disk | 113 against 16.1; 74 against 16.7 | 15.0 against 15.4; 20.9 against 16.6 |
+| In memory | 34 against 15.4 | 15.0 against 17.6 |
+
+Not tried: a limit on objects in flight, which shortens the burst's queue but not the burst; and shorter cycles, which multiply the requests of a quiet shard.
 
 ## Wrong guesses
 
@@ -93,8 +92,4 @@ Try first: one object at a time on each server while a page is under 5 s old. Mo
 - A point that lacked a lost block stayed the newest after the block came back, since nothing had changed. That now counts as a change.
 - The demo's vault heals what tests destroy, and would hide a collector that took a live block. Tests of the servers alone turn it off.
 - The first measurement of saves ran beside that of the keeper, on one disk, and gave a 99th percentile of 44 to 693 ms with no vault at all. It was thrown away.
-
-## Left for dropping local copies
-
-Commits and rewinds recall the blocks that they inherit, where they should trust the location. `fsck` and the census want local copies. Repair does not know the watermark.
-Strays are deleted, not copied from, which is safe only while the servers have every block.
+- A keeper was replaced after `replace_after`, a minute. So if one server died a minute before the rest, the newest point was over a minute old. It is now 5 s, and only that server's shards move.

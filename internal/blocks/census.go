@@ -58,7 +58,11 @@ func (s *Server) countPage(ctx context.Context, current *session, shard uint32, 
 	if err != nil {
 		return
 	}
-	absent, sure := s.onNoServer(ctx, current, keys)
+	cold, _, err := s.meta.Cold(asking, shard, keys)
+	if err != nil {
+		return
+	}
+	absent, sure := s.onNoServer(ctx, current, wire.Without(keys, cold))
 	if !sure {
 		return
 	}

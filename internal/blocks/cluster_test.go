@@ -93,6 +93,10 @@ func (m *oneShard) Unreferenced(_ context.Context, _ uint32, keys []wire.BlockKe
 	return garbage, nil
 }
 
+func (*oneShard) Cold(context.Context, uint32, []wire.BlockKey) ([]wire.BlockKey, time.Duration, error) {
+	return nil, 0, nil
+}
+
 func (m *oneShard) Retained(context.Context, uint32, wire.BlockKey) (keys []wire.BlockKey, more bool, _ error) {
 	m.locked(func() {
 		for key := range m.retained {

@@ -20,6 +20,7 @@ func (s *Server) Register(mux *rpc.Mux) {
 	handle(s, mux, wire.ReadBlock, s.read)
 	handle(s, mux, wire.ReadPart, s.readPart)
 	handle(s, mux, wire.RecallBlock, s.recall)
+	handle(s, mux, wire.FindCold, s.findCold)
 	handle(s, mux, wire.ProbeBlocks, s.probe)
 	handle(s, mux, wire.FetchBlocks, s.fetch)
 	handle(s, mux, wire.DeleteBlocks, s.delete)

@@ -109,18 +109,18 @@ func (s *Server) followMissing(ctx context.Context, current *session) {
 	}
 }
 
-// garbage returns those of some blocks that no revision names, and whether every shard answered.
+// garbage returns those of some blocks that no revision names or that are cold, and whether every shard answered.
 func (s *Server) garbage(ctx context.Context, keys []wire.BlockKey) (garbage []wire.BlockKey, sure bool) {
-	byShard := map[uint32][]wire.BlockKey{}
-	for _, key := range keys {
-		byShard[wire.ShardOf(key.Folder)] = append(byShard[wire.ShardOf(key.Folder)], key)
-	}
 	sure = true
-	for shard, some := range byShard {
+	for shard, some := range wire.ByShard(keys) {
 		asking, cancel := context.WithTimeout(ctx, referenceTime)
 		unnamed, err := s.meta.Unreferenced(asking, shard, some)
+		var cold []wire.BlockKey
+		if err == nil && len(unnamed) < len(some) {
+			cold, _, err = s.meta.Cold(asking, shard, wire.Without(some, unnamed))
+		}
 		cancel()
-		garbage, sure = append(garbage, unnamed...), sure && err == nil
+		garbage, sure = slices.Concat(garbage, unnamed, cold), sure && err == nil
 	}
 	return garbage, sure
 }

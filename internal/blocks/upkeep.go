@@ -26,6 +26,8 @@ const (
 	flushEvery = 30 * time.Second
 	// patrolBlocks goes round 100 million blocks in eleven days.
 	patrolBlocks = 32 << 10
+	// shedBlocks goes round a week's blocks in some hours.
+	shedBlocks = 256 << 10
 	// collectTime keeps a shard that is down from holding up the rewriting of packs.
 	collectTime = 10 * time.Minute
 	// minScrubCharge paces small blocks by the seeks that they cost.
@@ -75,7 +77,7 @@ func (s *Server) renewFilter(ctx context.Context, store *pack.Store) {
 // collect looks only at what changed: blocks that were stored here a grace
 // period ago, and blocks whose last revision has expired.
 func (s *Server) collect(ctx context.Context, store *pack.Store, repairer *repair.Repairer) {
-	collector := collect.Collector{Meta: s.meta, Blocks: s.peers, Gone: repairer.Gone}
+	collector := collect.Collector{Meta: s.meta, Blocks: s.peers, Gone: repairer.Gone, LocalFor: s.keepers.Shared.LocalFor}
 	s.every(ctx, s.cfg.CollectEvery, "collection", func() error {
 		asking, cancel := context.WithTimeout(ctx, collectTime)
 		defer cancel()
@@ -83,6 +85,7 @@ func (s *Server) collect(ctx context.Context, store *pack.Store, repairer *repai
 		return cmp.Or(
 			collector.Step(asking, s.cfg.Name, store, grace),
 			collector.Patrol(asking, s.cfg.Name, store, grace, patrolBlocks),
+			collector.Shed(asking, s.cfg.Name, store, shedBlocks),
 			store.TrimFeed(),
 			s.reclaimDue(ctx, store),
 		)

@@ -3,6 +3,7 @@ package blocks
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"time"
 
@@ -21,6 +22,8 @@ const (
 	// recallTime leaves a reader time to ask devices.
 	recallTime    = 12 * time.Second
 	recallsAtOnce = 32
+	// keeperPatience is short, since points wait for every keeper and two for one shard do no harm.
+	keeperPatience = 5 * time.Second
 )
 
 func (s *Server) newKeepers() *keeper.Service {
@@ -28,7 +31,8 @@ func (s *Server) newKeepers() *keeper.Service {
 		return vault.Owner{Cluster: s.cfg.Dialer.Credentials.Cluster(), Restore: s.meta.Map().GetRestore().GetNumber()}
 	}
 	return &keeper.Service{
-		Shared: keeper.Config{Owner: owner, Blocks: s.peers, GiveWay: s.upkeep.After}, KeyPath: s.cfg.VaultKey, Logger: s.cfg.Logger,
+		Shared:  keeper.Config{Owner: owner, Blocks: s.peers, GiveWay: s.upkeep.After, Crowded: s.crowded},
+		KeyPath: s.cfg.VaultKey, Logger: s.cfg.Logger,
 		Kept: func() []uint32 {
 			current, err := s.join()
 			if err != nil {
@@ -36,27 +40,66 @@ func (s *Server) newKeepers() *keeper.Service {
 			}
 			defer current.users.Done()
 			layout := s.peers.Layout()
-			present := current.present(layout.Servers)
+			away := func(server *wire.Server) bool { return current.repairer.AwayFor(server.Name, keeperPatience) }
 			return slices.DeleteFunc(metaclient.Shards(layout.Map), func(shard uint32) bool {
-				return len(present) == 0 || present[int(shard)%len(present)].Name != s.cfg.Name
+				return keeperOf(shard, layout.Servers, away).GetName() != s.cfg.Name
 			})
 		},
 	}
 }
 
-// recall serves a block from the vault even if there is no room for its copy. Repair makes the others.
-func (s *Server) recall(ctx context.Context, current *session, request *wire.ReadBlockRequest) (*wire.ReadBlockReply, error) {
-	keys, err := parseKeys(request.Key, 1, 1)
+// keeperOf moves only the shards of the servers that are away.
+func keeperOf(shard uint32, servers []*wire.Server, away func(*wire.Server) bool) *wire.Server {
+	if len(servers) > 0 && !away(servers[int(shard)%len(servers)]) {
+		return servers[int(shard)%len(servers)]
+	} else if present := slices.DeleteFunc(slices.Clone(servers), away); len(present) > 0 {
+		return present[int(shard)/len(servers)%len(present)]
+	}
+	return nil
+}
+
+func (s *Server) crowded() bool {
+	current, err := s.join()
 	if err != nil {
+		return false
+	}
+	defer current.users.Done()
+	return s.inReserve(current.store)
+}
+
+func (s *Server) findCold(ctx context.Context, _ *session, request *wire.ColdBlocks) (*wire.ColdBlocks, error) {
+	keys, err := parseKeys(request.Keys, 1, wire.MaxBlockBatch)
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, referenceTime)
+	defer cancel()
+	if keys, _, err = s.meta.Cold(ctx, wire.ShardOf(keys[0].Folder), keys); err != nil {
+		return nil, rpc.Errorf(rpc.Unavailable, "%v", err)
+	}
+	return &wire.ColdBlocks{Keys: wire.JoinKeys(keys)}, nil
+}
+
+// withoutKey fails as an outage does if the vault has the only copy.
+func (s *Server) withoutKey(ctx context.Context, request *wire.RecallRequest, why error) error {
+	if cold, _ := s.findCold(ctx, nil, &wire.ColdBlocks{Keys: request.Key}); len(cold.GetKeys()) > 0 {
+		return rpc.Errorf(rpc.Unavailable, "%v", why)
+	}
+	return rpc.Errorf(rpc.Invalid, "%v", why)
+}
+
+// recall serves a block from the vault even if there is no room for its copy. Repair makes the others.
+func (s *Server) recall(ctx context.Context, current *session, request *wire.RecallRequest) (*wire.ReadBlockReply, error) {
+	if _, err := parseKeys(request.Key, 1, 1); err != nil {
 		return nil, err
 	}
 	vaults, err := s.keepers.Config()
 	if err != nil {
-		return nil, rpc.Errorf(rpc.Invalid, "%v", err)
+		return nil, s.withoutKey(ctx, request, err)
 	}
 	ctx, release := current.bind(ctx)
 	defer release()
-	flight := s.recalls.DoChan(string(request.Key), func() (any, error) {
+	flight := s.recalls.DoChan(fmt.Sprint(request.Purpose, string(request.Key)), func() (any, error) {
 		current, err := s.join() // Its callers may leave first.
 		if err != nil {
 			return nil, err
@@ -68,9 +111,10 @@ func (s *Server) recall(ctx context.Context, current *session, request *wire.Rea
 			return nil, err
 		}
 		defer s.recallSlots.Release(1)
-		return vaults.Recall(ctx, keys[0], func(block pack.Block) {
-			s.metrics.recalled.Inc()
-			if err := s.collected.putRepaired(current.store, block, s.cfg.Clock()); err != nil {
+		return vaults.Recall(ctx, request, func(block pack.Block) {
+			if block.Spare && !s.reserve.Spares(diskOf(current.store), int64(len(block.Data))) {
+				return
+			} else if err := s.collected.putRepaired(current.store, block, s.cfg.Clock()); err != nil {
 				s.complaints.Do(func() { s.cfg.Logger.Warn("cannot store a recalled block", "error", err) })
 			}
 		})
@@ -81,6 +125,7 @@ func (s *Server) recall(ctx context.Context, current *session, request *wire.Rea
 	case done := <-flight:
 		switch block, _ := done.Val.(pack.Block); {
 		case done.Err == nil:
+			s.metrics.recalled.Inc()
 			return &wire.ReadBlockReply{Data: block.Data, Compressed: block.Compressed}, nil
 		case errors.Is(done.Err, keeper.ErrNoCopy):
 			return nil, rpc.Errorf(rpc.NotFound, "%v", done.Err)

@@ -60,6 +60,9 @@ func (a *Admin) rewind(ctx context.Context, order *wire.Order, list *rewind.List
 	return report, err
 }
 
+// mostUnstamped keeps a commit within one command of its shard.
+const mostUnstamped = 1 << 16
+
 // recommit commits ops whose blocks the servers should already hold. As a
 // gateway does, it first has two servers confirm and stamp each.
 // Those of an order that is repeated have the author and the time that they first had, by which later rewinds know them.
@@ -73,7 +76,8 @@ func (a *Admin) recommit(ctx context.Context, order *wire.Order, ops []*wire.Op,
 		}
 		hashes = append(hashes, wire.SplitHashes(op.Content.GetHashes())...)
 	}
-	slices.SortFunc(hashes, func(a, b wire.Hash) int { return bytes.Compare(a[:], b[:]) })
+	byBytes := func(a, b wire.Hash) int { return bytes.Compare(a[:], b[:]) }
+	slices.SortFunc(hashes, byBytes)
 	hashes = slices.Compact(hashes)
 	proof := a.Blocks.Prove(folder)
 	for read := false; ; read = true {
@@ -81,9 +85,16 @@ func (a *Admin) recommit(ctx context.Context, order *wire.Order, ops []*wire.Op,
 		if err != nil {
 			return nil, err
 		}
-		unsure := hashes
+		cold, err := a.Blocks.Cold(ctx, folder, hashes[:min(len(hashes), mostUnstamped)]) // The shard checks that they are still retained.
+		if err != nil {
+			return nil, err
+		}
+		unsure := slices.DeleteFunc(slices.Clone(hashes), func(hash wire.Hash) bool {
+			_, isCold := slices.BinarySearchFunc(cold, hash, byBytes)
+			return isCold
+		})
 		if read { // Reading them all again could take until the next collection, and so for ever.
-			if unsure, err = proof.Present(ctx, epoch, hashes); err != nil {
+			if unsure, err = proof.Present(ctx, epoch, unsure); err != nil {
 				return nil, err
 			}
 		}
@@ -94,7 +105,7 @@ func (a *Admin) recommit(ctx context.Context, order *wire.Order, ops []*wire.Op,
 		} else if len(missing) > 0 {
 			return nil, fmt.Errorf("%d blocks of the old revisions are no longer on the servers", len(missing))
 		}
-		commit := &wire.ShardCommit{Folder: folder, Device: cmp.Or(order.Author, a.author()), Ops: ops, Epoch: epoch, SentNs: time.Now().UnixNano()}
+		commit := &wire.ShardCommit{Folder: folder, Device: cmp.Or(order.Author, a.author()), Ops: ops, Epoch: epoch, Unstamped: wire.JoinHashes(cold), SentNs: time.Now().UnixNano()}
 		if err := proof.Describe(ctx, commit); err != nil {
 			return nil, err
 		}

@@ -16,6 +16,7 @@ import (
 
 	"vouch/internal/clock"
 	"vouch/internal/health"
+	"vouch/internal/identity"
 	"vouch/internal/meta/metaclient"
 	"vouch/internal/rpc"
 	"vouch/internal/vault"
@@ -68,6 +69,9 @@ func (a *Admin) InitVault(ctx context.Context, at bucket.Address, keyPath string
 		return err
 	}
 	unclaimed := err != nil
+	if errors.Is(err, vault.ErrEmpty) && slices.ContainsFunc(shards, hasCold) {
+		return fmt.Errorf("%w, and the present one may have the only copy of some files. Copy its objects there first", err)
+	}
 	if err := key.Save(keyPath); err != nil { // Before anything is sealed with it.
 		return err
 	}
@@ -92,11 +96,78 @@ func needsUpgrade(err error) error {
 	return err
 }
 
-// EndVault has the cluster forget its vault, whose objects stay.
-func (a *Admin) EndVault(ctx context.Context) error {
-	return a.audited(ctx, "stop keeping a vault", func() (string, error) {
-		_, err := a.tellVault(ctx, &wire.VaultCommand{Attach: new("")})
+func hasCold(p *wire.VaultPage) bool { return p.State.GetColdObjects() > 0 }
+
+// ErrOnlyCopy refuses to forget a vault.
+var ErrOnlyCopy = errors.New("the vault may have the only copy of some files. Run 'vouch admin vault set --local-for forever', " +
+	"and wait until 'vouch admin vault status' says that all are back. If it is gone for good, --abandon gives them up")
+
+// EndVault has the cluster forget its vault, whose objects stay. Only with abandon set may it have the only copy of a block.
+func (a *Admin) EndVault(ctx context.Context, abandon bool) error {
+	shards, _, err := a.vaultShards(ctx)
+	if err != nil && !errors.Is(err, ErrNoVault) {
+		return err
+	} else if !abandon && slices.ContainsFunc(shards, hasCold) {
+		return ErrOnlyCopy
+	}
+	what := "stop keeping a vault"
+	if abandon {
+		what += ", and give up what only it has"
+	}
+	return a.audited(ctx, what, func() (string, error) {
+		states, err := a.tellVault(ctx, &wire.VaultCommand{Attach: new(""), Abandon: abandon})
+		if err == nil && slices.ContainsFunc(states, (*wire.VaultState).Attached) {
+			err = ErrOnlyCopy
+		}
 		return "", err
+	})
+}
+
+// SetLocalFor has the servers keep blocks that the vault has for only so long. Zero is for ever, and brings them all back.
+func (a *Admin) SetLocalFor(ctx context.Context, localFor time.Duration) error {
+	shards, state, err := a.vaultShards(ctx)
+	if err != nil {
+		return err
+	}
+	what := "keep every block on the servers"
+	if localFor != 0 {
+		what = fmt.Sprintf("keep blocks on the servers for %v, since the vault outlasts a site", localFor)
+		if problems := keeperTrouble(shards, a.Survey.BlockServers(ctx)); len(problems) > 0 {
+			return fmt.Errorf("every block server must first be running, and able to read the vault: %s", strings.Join(problems, ". "))
+		}
+	}
+	return a.audited(ctx, what, func() (string, error) {
+		_, err := a.tellVault(ctx, &wire.VaultCommand{Vault: state.Vault, LocalForNs: new(int64(localFor))})
+		return "", err
+	})
+}
+
+// keeperTrouble is empty once the policy is on, so that it can be changed when the servers are full or some are away.
+func keeperTrouble(shards []*wire.VaultPage, answers []health.Answer) []string {
+	v := health.SumVault(shards, answers)
+	if v.LocalForS != 0 {
+		return nil
+	}
+	for _, answer := range answers {
+		if answer.Server.Role == string(identity.Block) && answer.Block == nil {
+			v.Problems = append(v.Problems, answer.Server.Name+" does not answer")
+		}
+	}
+	return v.Problems
+}
+
+// AuditVault has the keepers find the missing objects, if the vault stands in for any block.
+func (a *Admin) AuditVault(ctx context.Context) error {
+	shards, _, _ := a.vaultShards(ctx) // The check that follows fails likewise.
+	if !slices.ContainsFunc(shards, func(p *wire.VaultPage) bool { return p.State.LocalFor() != 0 && p.State.ColdObjects > 0 }) {
+		return nil
+	}
+	return a.auditVault(ctx, false)
+}
+
+func (a *Admin) auditVault(ctx context.Context, readAll bool) error {
+	return a.askVault(ctx, &wire.VaultCommand{Audit: &wire.VaultAudit{ReadAll: readAll}}, func(asked, now *wire.VaultState) bool {
+		return now.Audits >= asked.NextAudit.GetNumber()
 	})
 }
 
@@ -226,23 +297,20 @@ func (a *Admin) DropPoints(ctx context.Context, before time.Time) error {
 		if _, err := a.askChief(ctx, drop, func(asked, now *wire.VaultPoints) bool { return now.GetDroppedNs() >= asked.DropNs }); err != nil {
 			return "", err
 		}
-		return "", a.awaitPages(ctx, func(_ int, page *wire.VaultPage) bool { return !page.Deletable })
+		return "", a.awaitPages(ctx, func(_ int, page *wire.VaultPage) bool { return !page.Deletable && !page.State.Salvaging() })
 	})
 }
 
 // VerifyVault has the keepers read every object, and upload again what was in the damaged ones.
-// It returns the names of the first of those that are left.
+// It returns the names of those that are left.
 func (a *Admin) VerifyVault(ctx context.Context) (damaged []string, _ error) {
-	if err := a.askVault(ctx, &wire.VaultCommand{Audit: &wire.VaultAudit{ReadAll: true}}, func(asked, now *wire.VaultState) bool {
-		return now.Audits >= asked.NextAudit.GetNumber()
-	}); err != nil {
+	if err := a.auditVault(ctx, true); err != nil {
 		return nil, err
 	} else if _, err := a.FlushVault(ctx); err != nil {
 		return nil, err
 	}
-	const most = 100
 	for _, shard := range metaclient.Shards(a.Meta.Map()) {
-		for q := (&wire.VaultQuery{Shard: shard, Kind: wire.VaultQuery_OBJECTS}); len(damaged) < most; {
+		for q := (&wire.VaultQuery{Shard: shard, Kind: wire.VaultQuery_OBJECTS}); ; {
 			page, err := a.Meta.QueryVault(ctx, q)
 			if err != nil {
 				return nil, err
@@ -250,7 +318,7 @@ func (a *Admin) VerifyVault(ctx context.Context) (damaged []string, _ error) {
 				break
 			}
 			for _, o := range page.Objects {
-				if q.After = o.Id.Name(); o.Damaged && o.LiveBytes > 0 && len(damaged) < most {
+				if q.After = o.Id.Name(); o.Damaged && o.LiveBytes > 0 {
 					damaged = append(damaged, vault.ObjectName(shard, o.Id))
 				}
 			}
@@ -299,7 +367,7 @@ func (a *Admin) awaitPages(ctx context.Context, done func(i int, page *wire.Vaul
 		for i, shard := range shards {
 			s := shard.State
 			if finished[i] = finished[i] || !s.Attached() || done(i, shard); !finished[i] {
-				progress += fmt.Sprintln(min(s.Passed, s.Hurried), s.Deleted, s.Audits, s.Audit.GetAfter(), string(s.Walk.GetAfter()), s.ToEmpty)
+				progress += fmt.Sprintln(min(s.Passed, s.Hurried), s.Deleted, s.Audits, s.Audit.GetAfter(), string(s.Walk.GetAfter()), s.ToEmpty, s.Salvaged)
 			}
 		}
 		if progress == "" {

@@ -46,6 +46,7 @@ type Metadata interface {
 	Mark(ctx context.Context, shard uint32) (*wire.HistoryMark, error)
 	Expire(ctx context.Context, shard uint32) error
 	Unreferenced(ctx context.Context, shard uint32, keys []wire.BlockKey) ([]wire.BlockKey, error)
+	Cold(ctx context.Context, shard uint32, keys []wire.BlockKey) (cold []wire.BlockKey, localFor time.Duration, err error)
 	Retained(ctx context.Context, shard uint32, after wire.BlockKey) (keys []wire.BlockKey, more bool, err error)
 	Released(ctx context.Context, shard uint32) (keys []wire.BlockKey, through uint64, err error)
 	ForgetReleased(ctx context.Context, shard uint32, through uint64) error
@@ -68,6 +69,8 @@ type Collector struct {
 	Gone func(server string) bool
 	// Cache, if set, has an office cache drop its own garbage.
 	Cache func(context.Context, *wire.Server, *wire.CacheCollection) error
+	// LocalFor, if set, shortens the time for which cold blocks' copies stay.
+	LocalFor func(policy time.Duration) time.Duration
 	// SideBySide has servers, and shards, taken at the same time.
 	SideBySide bool
 	// Bookmark, if set, lets Whole or Fsck go on from where the last was cut short.
@@ -90,6 +93,10 @@ type Report struct {
 func (c Collector) Whole(ctx context.Context, grace time.Duration) (Report, error) {
 	r, err := c.begin(ctx, grace)
 	if err != nil {
+		return Report{}, err
+	}
+	localFor, err := r.localFor(ctx)
+	if r.sheds = localFor != 0; err != nil {
 		return Report{}, err
 	}
 	for _, shard := range r.shards {
@@ -159,6 +166,7 @@ type round struct {
 	shards []uint32
 	grace  time.Duration
 	only   uint64   // If set, the one folder to collect. Its garbage goes from every server, since full ones leave many copies away from home.
+	sheds  bool     // Cold blocks' copies go too.
 	erase  uint64   // If set, the same folder. Every pack that has any of its garbage is rewritten.
 	slow   sync.Map // The names of those that have run out of time in a check.
 	probes sync.Map // By name: a channel with a place for each that may be in flight.
@@ -228,10 +236,7 @@ func (r *round) takeReleased(ctx context.Context, shard uint32) error {
 
 // examine collects whichever of one server's copies are garbage.
 func (r *round) examine(ctx context.Context, holder string, keys []wire.BlockKey) error {
-	byShard := map[uint32][]wire.BlockKey{}
-	for _, key := range keys {
-		byShard[wire.ShardOf(key.Folder)] = append(byShard[wire.ShardOf(key.Folder)], key)
-	}
+	byShard := wire.ByShard(keys)
 	for _, shard := range r.shards {
 		if _, err := r.collect(ctx, shard, byShard[shard], holder); err != nil {
 			return err
@@ -255,6 +260,8 @@ func (r *round) examineAll(ctx context.Context, server *wire.Server) error {
 		}
 		if err := r.examine(ctx, server.Name, r.chosen(keys)); err != nil && !errors.Is(err, errHolder) {
 			return err
+		} else if err := r.shed(ctx, server, keys); err != nil {
+			return err
 		}
 		request = &wire.ListBlocksRequest{After: keys[len(keys)-1].Append(nil)}
 		if len(r.summary().Unreachable) == 0 {
@@ -270,7 +277,7 @@ func (r *round) examineAll(ctx context.Context, server *wire.Server) error {
 func (r *round) collect(ctx context.Context, shard uint32, keys []wire.BlockKey, holder string) (told bool, err error) {
 	told = true
 	for keys := range slices.Chunk(keys, wire.MaxBlockBatch) {
-		garbage, raised, err := r.condemn(ctx, shard, keys)
+		garbage, raised, err := r.condemn(ctx, shard, keys, r.Meta.Unreferenced)
 		if err != nil {
 			return false, fmt.Errorf("find the garbage in shard %d: %w", shard, err)
 		}
@@ -300,16 +307,18 @@ func (r *round) collect(ctx context.Context, shard uint32, keys []wire.BlockKey,
 	return told, nil
 }
 
-// condemn returns the keys that were unreferenced after the floor was raised.
-func (r *round) condemn(ctx context.Context, shard uint32, keys []wire.BlockKey) (garbage []wire.BlockKey, raised floor, err error) {
+type question func(ctx context.Context, shard uint32, keys []wire.BlockKey) ([]wire.BlockKey, error)
+
+// condemn returns the keys that were unneeded after the floor was raised.
+func (r *round) condemn(ctx context.Context, shard uint32, keys []wire.BlockKey, unneeded question) (garbage []wire.BlockKey, raised floor, err error) {
 	raised = r.floorOf(shard) // Before the question, since another may raise it meanwhile.
-	if garbage, err = r.Meta.Unreferenced(ctx, shard, keys); err != nil || len(garbage) == 0 || raised.epoch != 0 {
+	if garbage, err = unneeded(ctx, shard, keys); err != nil || len(garbage) == 0 || raised.epoch != 0 {
 		return garbage, raised, err
 	}
 	if raised, err = r.raise(ctx, shard); err != nil {
 		return nil, raised, err
 	}
-	garbage, err = r.Meta.Unreferenced(ctx, shard, garbage)
+	garbage, err = unneeded(ctx, shard, garbage)
 	return garbage, raised, err
 }
 

@@ -34,6 +34,7 @@ type Health struct {
 	Corrupt         uint64 `json:"corrupt"`          // At least one bad copy.
 	UnderReplicated uint64 `json:"under_replicated"` // Fewer than three good copies.
 	OneZone         uint64 `json:"one_zone"`         // Several good copies, all in one zone of three or more.
+	InVault         uint64 `json:"in_vault"`         // Cold ones, whose copies are not looked at.
 	// The copies on an unreachable server do not count.
 	Unreachable []string `json:"unreachable"`
 	// Lost names the first few missing blocks, as folder id and hash.
@@ -128,7 +129,15 @@ func (r *round) checkShard(ctx context.Context, shard uint32, repair bool, healt
 				return nil
 			}
 		}
-		sick, err := r.check(ctx, shard, keys, repair)
+		var sick []*finding
+		warm, err := r.warm(ctx, shard, keys)
+		if err == nil {
+			r.count(&health.InVault, uint64(len(keys)-len(warm)))
+			sick, err = r.check(ctx, shard, warm, repair)
+		}
+		if err == nil && len(sick) > 0 {
+			sick, err = r.stillWarm(ctx, shard, sick)
+		}
 		if err == nil && len(sick) > 0 {
 			sick, err = r.stillRetained(ctx, shard, after, sick)
 		}

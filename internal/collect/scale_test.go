@@ -70,6 +70,10 @@ func (*sound) Expire(context.Context, uint32) error                 { return nil
 
 func (*sound) Released(context.Context, uint32) ([]wire.BlockKey, uint64, error) { return nil, 0, nil }
 
+func (*sound) Cold(context.Context, uint32, []wire.BlockKey) ([]wire.BlockKey, time.Duration, error) {
+	return nil, 0, nil
+}
+
 func (*sound) Unreferenced(ctx context.Context, _ uint32, _ []wire.BlockKey) ([]wire.BlockKey, error) {
 	return nil, ctx.Err()
 }
@@ -167,7 +171,7 @@ func (r *raced) Unreferenced(_ context.Context, shard uint32, keys []wire.BlockK
 func TestNoAnswerIsOlderThanTheFloorThatItIsUsedWith(t *testing.T) {
 	r := &round{floors: map[uint32]floor{}, raising: make(chan struct{}, 1)}
 	r.Meta = &raced{round: r}
-	garbage, _, err := r.condemn(t.Context(), 1, []wire.BlockKey{{}})
+	garbage, _, err := r.condemn(t.Context(), 1, []wire.BlockKey{{}}, r.Meta.Unreferenced)
 	require.NoError(t, err)
 	require.Empty(t, garbage)
 }

@@ -46,7 +46,7 @@ func (c Collector) Step(ctx context.Context, server string, store *pack.Store, g
 // changed. In time it finds what Step cannot know of, such as garbage that came
 // back on an old disk.
 func (c Collector) Patrol(ctx context.Context, server string, store *pack.Store, grace time.Duration, blocks int) error {
-	keys, err := store.Patrol(grace, blocks)
+	keys, err := store.Patrol(pack.ForGarbage, grace, blocks)
 	if err != nil || len(keys) == 0 {
 		return err
 	}

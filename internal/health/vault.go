@@ -34,6 +34,9 @@ type Vault struct {
 	ReplacedObjects uint64    `json:"replaced_objects"` // Damaged ones, ever.
 	OldestPoint     time.Time `json:"oldest_point,omitzero"`
 	NewestPoint     time.Time `json:"newest_point,omitzero"`
+	// LocalForS is how long the servers keep blocks, or zero for ever. They may lack those in ColdBytes of objects.
+	LocalForS float64 `json:"local_for_s"`
+	ColdBytes uint64  `json:"cold_bytes"`
 	// Unerased says that it may still have a purged file's bytes.
 	Unerased bool      `json:"unerased"`
 	Audited  time.Time `json:"audited"` // The least recent shard's.
@@ -58,6 +61,7 @@ func SumVault(shards []*wire.VaultPage, answers []Answer) *Vault {
 		v.OldestPoint, v.NewestPoint = time.Unix(0, p.OldestNs).UTC(), time.Unix(0, p.NewestNs).UTC()
 	}
 	var without []uint32
+	differ := false
 	for i, page := range shards {
 		s := page.State
 		if !s.Attached() {
@@ -67,6 +71,10 @@ func SumVault(shards []*wire.VaultPage, answers []Answer) *Vault {
 		v.LagS = max(v.LagS, page.Lag().Round(time.Millisecond).Seconds())
 		v.Bytes, v.Objects, v.WaitingBytes = v.Bytes+s.Bytes+s.RetiredBytes, v.Objects+s.Objects+s.Retired-s.Deleted, v.WaitingBytes+s.QueuedBytes
 		v.UnreadBlocks, v.DamagedObjects, v.Unerased = v.UnreadBlocks+s.Unread, v.DamagedObjects+s.Damaged, v.Unerased || !s.Erased()
+		v.LocalForS, v.ColdBytes = max(v.LocalForS, s.LocalFor().Seconds()), v.ColdBytes+s.ColdBytes
+		if s.LocalForNs != first.LocalForNs {
+			differ = true
+		}
 		v.ReplacedObjects += s.DamageFound - min(s.DamageFound, s.Damaged)
 		if audited := time.Unix(0, s.AuditedNs).UTC(); audited.Before(v.Audited) {
 			v.Audited = audited
@@ -77,12 +85,14 @@ func SumVault(shards []*wire.VaultPage, answers []Answer) *Vault {
 		if s.Walk != nil {
 			v.Searching++
 		}
-		if page.Lag() > LongestLag {
+		if page.Lag() > LongestLag || s.ColdObjects > 0 && len(v.Problems) > 0 { // Its files may then be unreadable.
 			v.late++
 		}
 	}
 	if without != nil {
 		v.Problems = append(v.Problems, fmt.Sprintf("shards %s do not use it: run 'vouch admin vault init' again", ranges(without)))
+	} else if differ {
+		v.Problems = append(v.Problems, "the shards differ in how long the servers keep blocks: run 'vouch admin vault set' again")
 	}
 	return v
 }
@@ -123,6 +133,9 @@ func (v *Vault) Alarms() (alarms []Problem) {
 			causes = append(causes, fmt.Sprintf("%d shards are uploading their earlier blocks", v.Searching))
 		}
 		lag := fmt.Sprintf("the vault is %v behind", time.Duration(v.LagS)*time.Second)
+		if v.ColdBytes > 0 && len(v.Problems) > 0 {
+			lag += ", and files that only it has may be unreadable"
+		}
 		alarms = append(alarms, Problem{Kind: LateShards, Message: strings.Join(append([]string{lag}, causes...), ". ")})
 	}
 	if v.DamagedObjects > 0 {

@@ -24,7 +24,7 @@ func (s *Server) registerVaultCalls(mux *rpc.Mux) {
 }
 
 func (s *Server) changeVault(ctx context.Context, conn *rpc.Conn, command *wire.VaultCommand) (*wire.VaultState, error) {
-	if (command.Attach != nil || command.AskPoints != nil) && conn.Peer().Role != identity.Admin {
+	if (command.Attach != nil || command.AskPoints != nil || command.LocalForNs != nil) && conn.Peer().Role != identity.Admin {
 		return nil, rpc.Errorf(rpc.Denied, "only an administrator chooses the vault, and what it keeps")
 	} else if err := s.host.Barrier(ctx, command.Shard); err != nil {
 		return nil, redirect(err)

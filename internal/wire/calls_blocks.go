@@ -9,7 +9,7 @@ import (
 var (
 	// StoreBlocks makes blocks and their stamps durable. A block that does not
 	// match its hash is answered BAD, and is not stored.
-	StoreBlocks = rpc.NewCall[StoreBlocksRequest, ProbeReply](400, "store blocks", identity.Gateway, identity.Admin).Borrowed()
+	StoreBlocks = rpc.NewCall[StoreBlocksRequest, ProbeReply](400, "store blocks", blockUsers...).Borrowed()
 	// ReadBlock returns a copy that has just matched its hash.
 	ReadBlock = rpc.NewCall[ReadBlockRequest, ReadBlockReply](401, "read block", blockUsers...).Bulk()
 	// ProbeBlocks reports on copies, and stamps the good ones.

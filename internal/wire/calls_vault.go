@@ -12,7 +12,9 @@ var (
 	MetaChangeVault = rpc.NewCall[VaultCommand, VaultState](1241, "meta.change-vault", metaCollector...)
 	// MetaState reads a page of a group's keys, or of those that have changed.
 	MetaState = rpc.NewCall[StateRequest, StatePage](1243, "meta.state", metaCollector...).Bulk()
-	// RecallBlock has a block server read a block from the vault, and keep a copy. NotFound means that
+	// RecallBlock has a block server read a block from the vault. NotFound means that
 	// the vault has no good copy, and Invalid that this server cannot tell.
-	RecallBlock = rpc.NewCall[ReadBlockRequest, ReadBlockReply](1242, "recall block", blockUsers...).Bulk()
+	RecallBlock = rpc.NewCall[RecallRequest, ReadBlockReply](1242, "recall block", blockUsers...).Bulk()
+	// FindCold has a block server ask a shard which blocks the vault stands in for.
+	FindCold = rpc.NewCall[ColdBlocks, ColdBlocks](1244, "find cold blocks", blockUsers...)
 )

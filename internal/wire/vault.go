@@ -4,6 +4,7 @@ import (
 	"encoding/hex"
 	"fmt"
 	"iter"
+	"slices"
 	"time"
 )
 
@@ -39,6 +40,24 @@ func ParseObjectID(name string) *ObjectID {
 	return id
 }
 
+// ByShard keeps the order of each shard's keys.
+func ByShard(keys []BlockKey) map[uint32][]BlockKey {
+	byShard := map[uint32][]BlockKey{}
+	for _, key := range keys {
+		byShard[ShardOf(key.Folder)] = append(byShard[ShardOf(key.Folder)], key)
+	}
+	return byShard
+}
+
+// Without returns the keys that are not among some others.
+func Without(keys, others []BlockKey) []BlockKey {
+	out := make(map[BlockKey]bool, len(others))
+	for _, key := range others {
+		out[key] = true
+	}
+	return slices.DeleteFunc(slices.Clone(keys), func(key BlockKey) bool { return out[key] })
+}
+
 // Add lists one more.
 func (b *VaultBlocks) Add(key BlockKey, length uint32) {
 	b.Keys, b.Lengths = key.Append(b.Keys), append(b.Lengths, length)
@@ -69,6 +88,20 @@ func (b *VaultBlocks) Bytes() (sum uint64) {
 
 // Attached reports whether the shard has a vault.
 func (s *VaultState) Attached() bool { return len(s.GetVault()) > 0 }
+
+// LocalFor is how long servers keep blocks that the vault has. Zero is for ever.
+func (s *VaultState) LocalFor() time.Duration { return time.Duration(s.GetLocalForNs()) }
+
+// Shed returns those blocks of a COLD query that need no copy on the servers.
+func (p *VaultPage) Shed() []BlockKey {
+	if p.GetState().LocalFor() == 0 {
+		return nil
+	}
+	return SplitKeys(p.Blocks.GetKeys())
+}
+
+// Salvaging reports strays that have yet to be searched.
+func (s *VaultState) Salvaging() bool { return max(s.GetSalvaged(), s.GetDeleted()) < s.GetStrays() }
 
 // Erased reports that the vault has no byte of any file that was purged from the shard.
 func (s *VaultState) Erased() bool {

@@ -35,19 +35,25 @@ const (
 	VaultQuery_TO_EMPTY VaultQuery_Kind = 5
 	VaultQuery_RETIRED  VaultQuery_Kind = 6 // Those that are past the horizon.
 	VaultQuery_LOCATE   VaultQuery_Kind = 7 // One key.
+	VaultQuery_COLD     VaultQuery_Kind = 8 // Those of the keys that are in cold objects, and not damaged ones.
+	VaultQuery_TO_MOVE  VaultQuery_Kind = 9 // Objects to make cold, that were shelved by due_ns, or to make warm.
+	VaultQuery_STRAYS   VaultQuery_Kind = 10
 )
 
 // Enum value maps for VaultQuery_Kind.
 var (
 	VaultQuery_Kind_name = map[int32]string{
-		0: "STATE",
-		1: "QUEUE",
-		2: "WALK",
-		3: "KEYS",
-		4: "OBJECTS",
-		5: "TO_EMPTY",
-		6: "RETIRED",
-		7: "LOCATE",
+		0:  "STATE",
+		1:  "QUEUE",
+		2:  "WALK",
+		3:  "KEYS",
+		4:  "OBJECTS",
+		5:  "TO_EMPTY",
+		6:  "RETIRED",
+		7:  "LOCATE",
+		8:  "COLD",
+		9:  "TO_MOVE",
+		10: "STRAYS",
 	}
 	VaultQuery_Kind_value = map[string]int32{
 		"STATE":    0,
@@ -58,6 +64,9 @@ var (
 		"TO_EMPTY": 5,
 		"RETIRED":  6,
 		"LOCATE":   7,
+		"COLD":     8,
+		"TO_MOVE":  9,
+		"STRAYS":   10,
 	}
 )
 
@@ -85,7 +94,56 @@ func (x VaultQuery_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use VaultQuery_Kind.Descriptor instead.
 func (VaultQuery_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_vault_proto_rawDescGZIP(), []int{14, 0}
+	return file_vault_proto_rawDescGZIP(), []int{15, 0}
+}
+
+type RecallRequest_Purpose int32
+
+const (
+	RecallRequest_COPY RecallRequest_Purpose = 0 // The server keeps one, which repair makes three.
+	RecallRequest_READ RecallRequest_Purpose = 1 // It keeps one of a cold block only while it has room, and repair leaves that alone.
+	RecallRequest_PASS RecallRequest_Purpose = 2 // It keeps none of a cold block.
+)
+
+// Enum value maps for RecallRequest_Purpose.
+var (
+	RecallRequest_Purpose_name = map[int32]string{
+		0: "COPY",
+		1: "READ",
+		2: "PASS",
+	}
+	RecallRequest_Purpose_value = map[string]int32{
+		"COPY": 0,
+		"READ": 1,
+		"PASS": 2,
+	}
+)
+
+func (x RecallRequest_Purpose) Enum() *RecallRequest_Purpose {
+	p := new(RecallRequest_Purpose)
+	*p = x
+	return p
+}
+
+func (x RecallRequest_Purpose) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (RecallRequest_Purpose) Descriptor() protoreflect.EnumDescriptor {
+	return file_vault_proto_enumTypes[1].Descriptor()
+}
+
+func (RecallRequest_Purpose) Type() protoreflect.EnumType {
+	return &file_vault_proto_enumTypes[1]
+}
+
+func (x RecallRequest_Purpose) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use RecallRequest_Purpose.Descriptor instead.
+func (RecallRequest_Purpose) EnumDescriptor() ([]byte, []int) {
+	return file_vault_proto_rawDescGZIP(), []int{17, 0}
 }
 
 // VaultTerm is one keeper's spell of work on a shard.
@@ -205,7 +263,10 @@ type VaultObject struct {
 	Leaving       bool                   `protobuf:"varint,6,opt,name=leaving,proto3" json:"leaving,omitempty"`                                    // Its live blocks are to be uploaded again.
 	Damaged       bool                   `protobuf:"varint,7,opt,name=damaged,proto3" json:"damaged,omitempty"`
 	Unerased      bool                   `protobuf:"varint,8,opt,name=unerased,proto3" json:"unerased,omitempty"`                    // It may have a purged file's bytes.
-	RetiredNs     int64                  `protobuf:"varint,9,opt,name=retired_ns,json=retiredNs,proto3" json:"retired_ns,omitempty"` // In the queue of those to delete.
+	RetiredNs     int64                  `protobuf:"varint,9,opt,name=retired_ns,json=retiredNs,proto3" json:"retired_ns,omitempty"` // In the queue of those to delete,
+	Stray         bool                   `protobuf:"varint,80,opt,name=stray,proto3" json:"stray,omitempty"`                         // where one that was never shelved may have blocks that the shard has forgotten the place of.
+	ShelvedNs     int64                  `protobuf:"varint,81,opt,name=shelved_ns,json=shelvedNs,proto3" json:"shelved_ns,omitempty"`
+	Cold          bool                   `protobuf:"varint,82,opt,name=cold,proto3" json:"cold,omitempty"` // The servers may lack its blocks.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -301,6 +362,27 @@ func (x *VaultObject) GetRetiredNs() int64 {
 		return x.RetiredNs
 	}
 	return 0
+}
+
+func (x *VaultObject) GetStray() bool {
+	if x != nil {
+		return x.Stray
+	}
+	return false
+}
+
+func (x *VaultObject) GetShelvedNs() int64 {
+	if x != nil {
+		return x.ShelvedNs
+	}
+	return 0
+}
+
+func (x *VaultObject) GetCold() bool {
+	if x != nil {
+		return x.Cold
+	}
+	return false
 }
 
 // PointRef is what a shard, and a restore point, know of a ShardPoint.
@@ -781,6 +863,13 @@ type VaultState struct {
 	Points         *VaultPoints           `protobuf:"bytes,36,opt,name=points,proto3" json:"points,omitempty"`
 	Adopting       bool                   `protobuf:"varint,37,opt,name=adopting,proto3" json:"adopting,omitempty"`                          // The shard has been restored, and has yet to hear of its point's uploads.
 	DamageFound    uint64                 `protobuf:"varint,38,opt,name=damage_found,json=damageFound,proto3" json:"damage_found,omitempty"` // Objects, ever.
+	LocalForNs     int64                  `protobuf:"varint,80,opt,name=local_for_ns,json=localForNs,proto3" json:"local_for_ns,omitempty"`  // Servers keep blocks for this long. Zero is for ever, and cold objects' blocks then come back.
+	Policy         uint64                 `protobuf:"varint,81,opt,name=policy,proto3" json:"policy,omitempty"`                              // Counts the changes to and from zero.
+	Moved          string                 `protobuf:"bytes,82,opt,name=moved,proto3" json:"moved,omitempty"`                                 // The slot of the last object that has been looked at under this policy.
+	ColdObjects    uint64                 `protobuf:"varint,83,opt,name=cold_objects,json=coldObjects,proto3" json:"cold_objects,omitempty"` // Live ones.
+	ColdBytes      uint64                 `protobuf:"varint,84,opt,name=cold_bytes,json=coldBytes,proto3" json:"cold_bytes,omitempty"`
+	Strays         uint64                 `protobuf:"varint,85,opt,name=strays,proto3" json:"strays,omitempty"`     // The position of the last in the queue of objects to delete,
+	Salvaged       uint64                 `protobuf:"varint,86,opt,name=salvaged,proto3" json:"salvaged,omitempty"` // and of the last that has been searched since damage was last found.
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -1081,6 +1170,55 @@ func (x *VaultState) GetDamageFound() uint64 {
 	return 0
 }
 
+func (x *VaultState) GetLocalForNs() int64 {
+	if x != nil {
+		return x.LocalForNs
+	}
+	return 0
+}
+
+func (x *VaultState) GetPolicy() uint64 {
+	if x != nil {
+		return x.Policy
+	}
+	return 0
+}
+
+func (x *VaultState) GetMoved() string {
+	if x != nil {
+		return x.Moved
+	}
+	return ""
+}
+
+func (x *VaultState) GetColdObjects() uint64 {
+	if x != nil {
+		return x.ColdObjects
+	}
+	return 0
+}
+
+func (x *VaultState) GetColdBytes() uint64 {
+	if x != nil {
+		return x.ColdBytes
+	}
+	return 0
+}
+
+func (x *VaultState) GetStrays() uint64 {
+	if x != nil {
+		return x.Strays
+	}
+	return 0
+}
+
+func (x *VaultState) GetSalvaged() uint64 {
+	if x != nil {
+		return x.Salvaged
+	}
+	return 0
+}
+
 // VaultCommand does one of these things. Those from `shelve` on are the keeper's, and count only in its term, once.
 type VaultCommand struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1090,6 +1228,8 @@ type VaultCommand struct {
 	Serial        uint64                 `protobuf:"varint,4,opt,name=serial,proto3" json:"serial,omitempty"`
 	Seen          []*HistoryMark         `protobuf:"bytes,15,rep,name=seen,proto3" json:"seen,omitempty"`          // Of the pages that it rests on. A shard that lacks one ends the term.
 	Attach        *string                `protobuf:"bytes,5,opt,name=attach,proto3,oneof" json:"attach,omitempty"` // The place. With no vault, it ends the shard's use of one.
+	Abandon       bool                   `protobuf:"varint,80,opt,name=abandon,proto3" json:"abandon,omitempty"`   // The same, though there are cold objects.
+	LocalForNs    *int64                 `protobuf:"varint,81,opt,name=local_for_ns,json=localForNs,proto3,oneof" json:"local_for_ns,omitempty"`
 	Hurry         bool                   `protobuf:"varint,6,opt,name=hurry,proto3" json:"hurry,omitempty"`
 	Audit         *VaultAudit            `protobuf:"bytes,7,opt,name=audit,proto3" json:"audit,omitempty"` // Asks for one.
 	Damage        *ObjectID              `protobuf:"bytes,8,opt,name=damage,proto3" json:"damage,omitempty"`
@@ -1106,6 +1246,7 @@ type VaultCommand struct {
 	Deleted       uint64                 `protobuf:"varint,14,opt,name=deleted,proto3" json:"deleted,omitempty"`
 	Point         *PointRef              `protobuf:"bytes,21,opt,name=point,proto3" json:"point,omitempty"`   // One with no name says that the last is damaged.
 	Points        *VaultPoints           `protobuf:"bytes,22,opt,name=points,proto3" json:"points,omitempty"` // What is not zero.
+	Move          *VaultMove             `protobuf:"bytes,82,opt,name=move,proto3" json:"move,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1180,6 +1321,20 @@ func (x *VaultCommand) GetAttach() string {
 		return *x.Attach
 	}
 	return ""
+}
+
+func (x *VaultCommand) GetAbandon() bool {
+	if x != nil {
+		return x.Abandon
+	}
+	return false
+}
+
+func (x *VaultCommand) GetLocalForNs() int64 {
+	if x != nil && x.LocalForNs != nil {
+		return *x.LocalForNs
+	}
+	return 0
 }
 
 func (x *VaultCommand) GetHurry() bool {
@@ -1294,6 +1449,74 @@ func (x *VaultCommand) GetPoints() *VaultPoints {
 	return nil
 }
 
+func (x *VaultCommand) GetMove() *VaultMove {
+	if x != nil {
+		return x.Move
+	}
+	return nil
+}
+
+// VaultMove makes objects cold, once they have been read back. Under the other policy it makes them warm, once their blocks are stored and stamped.
+type VaultMove struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Policy        uint64                 `protobuf:"varint,1,opt,name=policy,proto3" json:"policy,omitempty"`
+	Through       string                 `protobuf:"bytes,2,opt,name=through,proto3" json:"through,omitempty"`
+	Objects       []*ObjectID            `protobuf:"bytes,3,rep,name=objects,proto3" json:"objects,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *VaultMove) Reset() {
+	*x = VaultMove{}
+	mi := &file_vault_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *VaultMove) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*VaultMove) ProtoMessage() {}
+
+func (x *VaultMove) ProtoReflect() protoreflect.Message {
+	mi := &file_vault_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use VaultMove.ProtoReflect.Descriptor instead.
+func (*VaultMove) Descriptor() ([]byte, []int) {
+	return file_vault_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *VaultMove) GetPolicy() uint64 {
+	if x != nil {
+		return x.Policy
+	}
+	return 0
+}
+
+func (x *VaultMove) GetThrough() string {
+	if x != nil {
+		return x.Through
+	}
+	return ""
+}
+
+func (x *VaultMove) GetObjects() []*ObjectID {
+	if x != nil {
+		return x.Objects
+	}
+	return nil
+}
+
 type VaultUpload struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Id            *ObjectID              `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -1305,7 +1528,7 @@ type VaultUpload struct {
 
 func (x *VaultUpload) Reset() {
 	*x = VaultUpload{}
-	mi := &file_vault_proto_msgTypes[11]
+	mi := &file_vault_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1317,7 +1540,7 @@ func (x *VaultUpload) String() string {
 func (*VaultUpload) ProtoMessage() {}
 
 func (x *VaultUpload) ProtoReflect() protoreflect.Message {
-	mi := &file_vault_proto_msgTypes[11]
+	mi := &file_vault_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1330,7 +1553,7 @@ func (x *VaultUpload) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VaultUpload.ProtoReflect.Descriptor instead.
 func (*VaultUpload) Descriptor() ([]byte, []int) {
-	return file_vault_proto_rawDescGZIP(), []int{11}
+	return file_vault_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *VaultUpload) GetId() *ObjectID {
@@ -1354,20 +1577,22 @@ func (x *VaultUpload) GetRecords() *VaultBlocks {
 	return nil
 }
 
-// VaultPass ends a page of work: of the queue, the walk, or the objects to empty.
+// VaultPass ends a page of work: of the queue, the walk, the objects to empty or the strays.
 type VaultPass struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Through       uint64                 `protobuf:"varint,1,opt,name=through,proto3" json:"through,omitempty"`
 	Walked        []byte                 `protobuf:"bytes,2,opt,name=walked,proto3,oneof" json:"walked,omitempty"` // Empty at the end.
 	Emptied       []*ObjectID            `protobuf:"bytes,3,rep,name=emptied,proto3" json:"emptied,omitempty"`
 	Unread        *VaultBlocks           `protobuf:"bytes,4,opt,name=unread,proto3" json:"unread,omitempty"`
+	Salvaged      uint64                 `protobuf:"varint,80,opt,name=salvaged,proto3" json:"salvaged,omitempty"`
+	DamageFound   uint64                 `protobuf:"varint,81,opt,name=damage_found,json=damageFound,proto3" json:"damage_found,omitempty"` // As that search began.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *VaultPass) Reset() {
 	*x = VaultPass{}
-	mi := &file_vault_proto_msgTypes[12]
+	mi := &file_vault_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1379,7 +1604,7 @@ func (x *VaultPass) String() string {
 func (*VaultPass) ProtoMessage() {}
 
 func (x *VaultPass) ProtoReflect() protoreflect.Message {
-	mi := &file_vault_proto_msgTypes[12]
+	mi := &file_vault_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1392,7 +1617,7 @@ func (x *VaultPass) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VaultPass.ProtoReflect.Descriptor instead.
 func (*VaultPass) Descriptor() ([]byte, []int) {
-	return file_vault_proto_rawDescGZIP(), []int{12}
+	return file_vault_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *VaultPass) GetThrough() uint64 {
@@ -1423,6 +1648,20 @@ func (x *VaultPass) GetUnread() *VaultBlocks {
 	return nil
 }
 
+func (x *VaultPass) GetSalvaged() uint64 {
+	if x != nil {
+		return x.Salvaged
+	}
+	return 0
+}
+
+func (x *VaultPass) GetDamageFound() uint64 {
+	if x != nil {
+		return x.DamageFound
+	}
+	return 0
+}
+
 // VaultFindings ends a page of an audit.
 type VaultFindings struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1437,7 +1676,7 @@ type VaultFindings struct {
 
 func (x *VaultFindings) Reset() {
 	*x = VaultFindings{}
-	mi := &file_vault_proto_msgTypes[13]
+	mi := &file_vault_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1449,7 +1688,7 @@ func (x *VaultFindings) String() string {
 func (*VaultFindings) ProtoMessage() {}
 
 func (x *VaultFindings) ProtoReflect() protoreflect.Message {
-	mi := &file_vault_proto_msgTypes[13]
+	mi := &file_vault_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1462,7 +1701,7 @@ func (x *VaultFindings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VaultFindings.ProtoReflect.Descriptor instead.
 func (*VaultFindings) Descriptor() ([]byte, []int) {
-	return file_vault_proto_rawDescGZIP(), []int{13}
+	return file_vault_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *VaultFindings) GetThrough() string {
@@ -1514,7 +1753,7 @@ type VaultQuery struct {
 
 func (x *VaultQuery) Reset() {
 	*x = VaultQuery{}
-	mi := &file_vault_proto_msgTypes[14]
+	mi := &file_vault_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1526,7 +1765,7 @@ func (x *VaultQuery) String() string {
 func (*VaultQuery) ProtoMessage() {}
 
 func (x *VaultQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_vault_proto_msgTypes[14]
+	mi := &file_vault_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1539,7 +1778,7 @@ func (x *VaultQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VaultQuery.ProtoReflect.Descriptor instead.
 func (*VaultQuery) Descriptor() ([]byte, []int) {
-	return file_vault_proto_rawDescGZIP(), []int{14}
+	return file_vault_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *VaultQuery) GetShard() uint32 {
@@ -1601,13 +1840,16 @@ type VaultPage struct {
 	Length        uint32       `protobuf:"varint,9,opt,name=length,proto3" json:"length,omitempty"`
 	Epoch         uint64       `protobuf:"varint,10,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	Mark          *HistoryMark `protobuf:"bytes,11,opt,name=mark,proto3" json:"mark,omitempty"`
+	Cold          bool         `protobuf:"varint,80,opt,name=cold,proto3" json:"cold,omitempty"`                            // Some of those blocks are in cold objects.
+	CoolestNs     int64        `protobuf:"varint,81,opt,name=coolest_ns,json=coolestNs,proto3" json:"coolest_ns,omitempty"` // When the next object to make cold was shelved.
+	Move          *VaultMove   `protobuf:"bytes,82,opt,name=move,proto3" json:"move,omitempty"`                             // What to say once `objects` are dealt with.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *VaultPage) Reset() {
 	*x = VaultPage{}
-	mi := &file_vault_proto_msgTypes[15]
+	mi := &file_vault_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1619,7 +1861,7 @@ func (x *VaultPage) String() string {
 func (*VaultPage) ProtoMessage() {}
 
 func (x *VaultPage) ProtoReflect() protoreflect.Message {
-	mi := &file_vault_proto_msgTypes[15]
+	mi := &file_vault_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1632,7 +1874,7 @@ func (x *VaultPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VaultPage.ProtoReflect.Descriptor instead.
 func (*VaultPage) Descriptor() ([]byte, []int) {
-	return file_vault_proto_rawDescGZIP(), []int{15}
+	return file_vault_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *VaultPage) GetState() *VaultState {
@@ -1733,6 +1975,125 @@ func (x *VaultPage) GetMark() *HistoryMark {
 	return nil
 }
 
+func (x *VaultPage) GetCold() bool {
+	if x != nil {
+		return x.Cold
+	}
+	return false
+}
+
+func (x *VaultPage) GetCoolestNs() int64 {
+	if x != nil {
+		return x.CoolestNs
+	}
+	return 0
+}
+
+func (x *VaultPage) GetMove() *VaultMove {
+	if x != nil {
+		return x.Move
+	}
+	return nil
+}
+
+// RecallRequest is for one block.
+type RecallRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Key           []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	Purpose       RecallRequest_Purpose  `protobuf:"varint,2,opt,name=purpose,proto3,enum=vouch.RecallRequest_Purpose" json:"purpose,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RecallRequest) Reset() {
+	*x = RecallRequest{}
+	mi := &file_vault_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RecallRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RecallRequest) ProtoMessage() {}
+
+func (x *RecallRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_vault_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RecallRequest.ProtoReflect.Descriptor instead.
+func (*RecallRequest) Descriptor() ([]byte, []int) {
+	return file_vault_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *RecallRequest) GetKey() []byte {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
+func (x *RecallRequest) GetPurpose() RecallRequest_Purpose {
+	if x != nil {
+		return x.Purpose
+	}
+	return RecallRequest_COPY
+}
+
+// ColdBlocks are of one shard.
+type ColdBlocks struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Keys          []byte                 `protobuf:"bytes,1,opt,name=keys,proto3" json:"keys,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ColdBlocks) Reset() {
+	*x = ColdBlocks{}
+	mi := &file_vault_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ColdBlocks) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ColdBlocks) ProtoMessage() {}
+
+func (x *ColdBlocks) ProtoReflect() protoreflect.Message {
+	mi := &file_vault_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ColdBlocks.ProtoReflect.Descriptor instead.
+func (*ColdBlocks) Descriptor() ([]byte, []int) {
+	return file_vault_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *ColdBlocks) GetKeys() []byte {
+	if x != nil {
+		return x.Keys
+	}
+	return nil
+}
+
 // KeeperStatus is a block server's part in the vault.
 type KeeperStatus struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1744,7 +2105,7 @@ type KeeperStatus struct {
 
 func (x *KeeperStatus) Reset() {
 	*x = KeeperStatus{}
-	mi := &file_vault_proto_msgTypes[16]
+	mi := &file_vault_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1756,7 +2117,7 @@ func (x *KeeperStatus) String() string {
 func (*KeeperStatus) ProtoMessage() {}
 
 func (x *KeeperStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_vault_proto_msgTypes[16]
+	mi := &file_vault_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1769,7 +2130,7 @@ func (x *KeeperStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeeperStatus.ProtoReflect.Descriptor instead.
 func (*KeeperStatus) Descriptor() ([]byte, []int) {
-	return file_vault_proto_rawDescGZIP(), []int{16}
+	return file_vault_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *KeeperStatus) GetVault() []byte {
@@ -1796,7 +2157,7 @@ const file_vault_proto_rawDesc = "" +
 	"\x04salt\x18\x02 \x01(\fR\x04salt\"H\n" +
 	"\bObjectID\x12$\n" +
 	"\x04term\x18\x01 \x01(\v2\x10.vouch.VaultTermR\x04term\x12\x16\n" +
-	"\x06number\x18\x02 \x01(\x04R\x06number\"\x96\x02\n" +
+	"\x06number\x18\x02 \x01(\x04R\x06number\"\xdf\x02\n" +
 	"\vVaultObject\x12\x1f\n" +
 	"\x02id\x18\x01 \x01(\v2\x0f.vouch.ObjectIDR\x02id\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\rR\x04size\x12!\n" +
@@ -1808,7 +2169,11 @@ const file_vault_proto_rawDesc = "" +
 	"\adamaged\x18\a \x01(\bR\adamaged\x12\x1a\n" +
 	"\bunerased\x18\b \x01(\bR\bunerased\x12\x1d\n" +
 	"\n" +
-	"retired_ns\x18\t \x01(\x03R\tretiredNs\"\x98\x01\n" +
+	"retired_ns\x18\t \x01(\x03R\tretiredNs\x12\x14\n" +
+	"\x05stray\x18P \x01(\bR\x05stray\x12\x1d\n" +
+	"\n" +
+	"shelved_ns\x18Q \x01(\x03R\tshelvedNs\x12\x12\n" +
+	"\x04cold\x18R \x01(\bR\x04cold\"\x98\x01\n" +
 	"\bPointRef\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x17\n" +
 	"\atime_ns\x18\x02 \x01(\x03R\x06timeNs\x12\x19\n" +
@@ -1844,7 +2209,8 @@ const file_vault_proto_rawDesc = "" +
 	"\bread_all\x18\x02 \x01(\bR\areadAll\x12\x16\n" +
 	"\x06purged\x18\x03 \x03(\x06R\x06purged\x12\x14\n" +
 	"\x05after\x18\x04 \x01(\tR\x05after\x12\x18\n" +
-	"\aobjects\x18\x05 \x01(\x04R\aobjects\"\x9d\t\n" +
+	"\aobjects\x18\x05 \x01(\x04R\aobjects\"\xe3\n" +
+	"\n" +
 	"\n" +
 	"VaultState\x12\x14\n" +
 	"\x05vault\x18\x01 \x01(\fR\x05vault\x12\x14\n" +
@@ -1891,14 +2257,26 @@ const file_vault_proto_rawDesc = "" +
 	"horizon_ns\x18# \x01(\x03R\thorizonNs\x12*\n" +
 	"\x06points\x18$ \x01(\v2\x12.vouch.VaultPointsR\x06points\x12\x1a\n" +
 	"\badopting\x18% \x01(\bR\badopting\x12!\n" +
-	"\fdamage_found\x18& \x01(\x04R\vdamageFound\"\xa8\x06\n" +
+	"\fdamage_found\x18& \x01(\x04R\vdamageFound\x12 \n" +
+	"\flocal_for_ns\x18P \x01(\x03R\n" +
+	"localForNs\x12\x16\n" +
+	"\x06policy\x18Q \x01(\x04R\x06policy\x12\x14\n" +
+	"\x05moved\x18R \x01(\tR\x05moved\x12!\n" +
+	"\fcold_objects\x18S \x01(\x04R\vcoldObjects\x12\x1d\n" +
+	"\n" +
+	"cold_bytes\x18T \x01(\x04R\tcoldBytes\x12\x16\n" +
+	"\x06strays\x18U \x01(\x04R\x06strays\x12\x1a\n" +
+	"\bsalvaged\x18V \x01(\x04R\bsalvaged\"\xa0\a\n" +
 	"\fVaultCommand\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
 	"\x05vault\x18\x02 \x01(\fR\x05vault\x12$\n" +
 	"\x04term\x18\x03 \x01(\v2\x10.vouch.VaultTermR\x04term\x12\x16\n" +
 	"\x06serial\x18\x04 \x01(\x04R\x06serial\x12&\n" +
 	"\x04seen\x18\x0f \x03(\v2\x12.vouch.HistoryMarkR\x04seen\x12\x1b\n" +
-	"\x06attach\x18\x05 \x01(\tH\x00R\x06attach\x88\x01\x01\x12\x14\n" +
+	"\x06attach\x18\x05 \x01(\tH\x00R\x06attach\x88\x01\x01\x12\x18\n" +
+	"\aabandon\x18P \x01(\bR\aabandon\x12%\n" +
+	"\flocal_for_ns\x18Q \x01(\x03H\x01R\n" +
+	"localForNs\x88\x01\x01\x12\x14\n" +
 	"\x05hurry\x18\x06 \x01(\bR\x05hurry\x12'\n" +
 	"\x05audit\x18\a \x01(\v2\x11.vouch.VaultAuditR\x05audit\x12'\n" +
 	"\x06damage\x18\b \x01(\v2\x0f.vouch.ObjectIDR\x06damage\x12\x1f\n" +
@@ -1912,32 +2290,40 @@ const file_vault_proto_rawDesc = "" +
 	"\n" +
 	"ask_points\x18\x12 \x01(\v2\x12.vouch.VaultPointsR\taskPoints\x12(\n" +
 	"\x05adopt\x18\x13 \x03(\v2\x12.vouch.VaultUploadR\x05adopt\x12\x1d\n" +
-	"\aadopted\x18\x14 \x01(\tH\x01R\aadopted\x88\x01\x01\x12*\n" +
+	"\aadopted\x18\x14 \x01(\tH\x02R\aadopted\x88\x01\x01\x12*\n" +
 	"\x06shelve\x18\v \x03(\v2\x12.vouch.VaultUploadR\x06shelve\x12$\n" +
 	"\x04pass\x18\f \x01(\v2\x10.vouch.VaultPassR\x04pass\x120\n" +
 	"\bfindings\x18\r \x01(\v2\x14.vouch.VaultFindingsR\bfindings\x12\x18\n" +
 	"\adeleted\x18\x0e \x01(\x04R\adeleted\x12%\n" +
 	"\x05point\x18\x15 \x01(\v2\x0f.vouch.PointRefR\x05point\x12*\n" +
-	"\x06points\x18\x16 \x01(\v2\x12.vouch.VaultPointsR\x06pointsB\t\n" +
-	"\a_attachB\n" +
+	"\x06points\x18\x16 \x01(\v2\x12.vouch.VaultPointsR\x06points\x12$\n" +
+	"\x04move\x18R \x01(\v2\x10.vouch.VaultMoveR\x04moveB\t\n" +
+	"\a_attachB\x0f\n" +
+	"\r_local_for_nsB\n" +
 	"\n" +
-	"\b_adopted\"p\n" +
+	"\b_adopted\"h\n" +
+	"\tVaultMove\x12\x16\n" +
+	"\x06policy\x18\x01 \x01(\x04R\x06policy\x12\x18\n" +
+	"\athrough\x18\x02 \x01(\tR\athrough\x12)\n" +
+	"\aobjects\x18\x03 \x03(\v2\x0f.vouch.ObjectIDR\aobjects\"p\n" +
 	"\vVaultUpload\x12\x1f\n" +
 	"\x02id\x18\x01 \x01(\v2\x0f.vouch.ObjectIDR\x02id\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\rR\x04size\x12,\n" +
-	"\arecords\x18\x03 \x01(\v2\x12.vouch.VaultBlocksR\arecords\"\xa4\x01\n" +
+	"\arecords\x18\x03 \x01(\v2\x12.vouch.VaultBlocksR\arecords\"\xe3\x01\n" +
 	"\tVaultPass\x12\x18\n" +
 	"\athrough\x18\x01 \x01(\x04R\athrough\x12\x1b\n" +
 	"\x06walked\x18\x02 \x01(\fH\x00R\x06walked\x88\x01\x01\x12)\n" +
 	"\aemptied\x18\x03 \x03(\v2\x0f.vouch.ObjectIDR\aemptied\x12*\n" +
-	"\x06unread\x18\x04 \x01(\v2\x12.vouch.VaultBlocksR\x06unreadB\t\n" +
+	"\x06unread\x18\x04 \x01(\v2\x12.vouch.VaultBlocksR\x06unread\x12\x1a\n" +
+	"\bsalvaged\x18P \x01(\x04R\bsalvaged\x12!\n" +
+	"\fdamage_found\x18Q \x01(\x04R\vdamageFoundB\t\n" +
 	"\a_walked\"\xc7\x01\n" +
 	"\rVaultFindings\x12\x18\n" +
 	"\athrough\x18\x01 \x01(\tR\athrough\x12\x18\n" +
 	"\aobjects\x18\x02 \x01(\x04R\aobjects\x12*\n" +
 	"\x06strays\x18\x03 \x03(\v2\x12.vouch.VaultObjectR\x06strays\x12)\n" +
 	"\adamaged\x18\x04 \x03(\v2\x0f.vouch.ObjectIDR\adamaged\x12+\n" +
-	"\bunerased\x18\x05 \x03(\v2\x0f.vouch.ObjectIDR\bunerased\"\x8b\x02\n" +
+	"\bunerased\x18\x05 \x03(\v2\x0f.vouch.ObjectIDR\bunerased\"\xaf\x02\n" +
 	"\n" +
 	"VaultQuery\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12*\n" +
@@ -1945,7 +2331,7 @@ const file_vault_proto_rawDesc = "" +
 	"\x04keys\x18\x03 \x01(\fR\x04keys\x12\x14\n" +
 	"\x05after\x18\x04 \x01(\tR\x05after\x12\x14\n" +
 	"\x05limit\x18\x05 \x01(\rR\x05limit\x12\x15\n" +
-	"\x06due_ns\x18P \x01(\x03R\x05dueNs\"d\n" +
+	"\x06due_ns\x18P \x01(\x03R\x05dueNs\"\x87\x01\n" +
 	"\x04Kind\x12\t\n" +
 	"\x05STATE\x10\x00\x12\t\n" +
 	"\x05QUEUE\x10\x01\x12\b\n" +
@@ -1955,7 +2341,12 @@ const file_vault_proto_rawDesc = "" +
 	"\bTO_EMPTY\x10\x05\x12\v\n" +
 	"\aRETIRED\x10\x06\x12\n" +
 	"\n" +
-	"\x06LOCATE\x10\a\"\xc9\x03\n" +
+	"\x06LOCATE\x10\a\x12\b\n" +
+	"\x04COLD\x10\b\x12\v\n" +
+	"\aTO_MOVE\x10\t\x12\n" +
+	"\n" +
+	"\x06STRAYS\x10\n" +
+	"\"\xa2\x04\n" +
 	"\tVaultPage\x12'\n" +
 	"\x05state\x18\x01 \x01(\v2\x11.vouch.VaultStateR\x05state\x12\x15\n" +
 	"\x06now_ns\x18\x02 \x01(\x03R\x05nowNs\x12\x1b\n" +
@@ -1972,7 +2363,21 @@ const file_vault_proto_rawDesc = "" +
 	"\x06length\x18\t \x01(\rR\x06length\x12\x14\n" +
 	"\x05epoch\x18\n" +
 	" \x01(\x04R\x05epoch\x12&\n" +
-	"\x04mark\x18\v \x01(\v2\x12.vouch.HistoryMarkR\x04mark\">\n" +
+	"\x04mark\x18\v \x01(\v2\x12.vouch.HistoryMarkR\x04mark\x12\x12\n" +
+	"\x04cold\x18P \x01(\bR\x04cold\x12\x1d\n" +
+	"\n" +
+	"coolest_ns\x18Q \x01(\x03R\tcoolestNs\x12$\n" +
+	"\x04move\x18R \x01(\v2\x10.vouch.VaultMoveR\x04move\"\x82\x01\n" +
+	"\rRecallRequest\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\fR\x03key\x126\n" +
+	"\apurpose\x18\x02 \x01(\x0e2\x1c.vouch.RecallRequest.PurposeR\apurpose\"'\n" +
+	"\aPurpose\x12\b\n" +
+	"\x04COPY\x10\x00\x12\b\n" +
+	"\x04READ\x10\x01\x12\b\n" +
+	"\x04PASS\x10\x02\" \n" +
+	"\n" +
+	"ColdBlocks\x12\x12\n" +
+	"\x04keys\x18\x01 \x01(\fR\x04keys\">\n" +
 	"\fKeeperStatus\x12\x14\n" +
 	"\x05vault\x18\x01 \x01(\fR\x05vault\x12\x18\n" +
 	"\aproblem\x18\x02 \x01(\tR\aproblemB\x15Z\x13vouch/internal/wireb\x06proto3"
@@ -1989,69 +2394,77 @@ func file_vault_proto_rawDescGZIP() []byte {
 	return file_vault_proto_rawDescData
 }
 
-var file_vault_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_vault_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_vault_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
+var file_vault_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_vault_proto_goTypes = []any{
-	(VaultQuery_Kind)(0),  // 0: vouch.VaultQuery.Kind
-	(*VaultTerm)(nil),     // 1: vouch.VaultTerm
-	(*ObjectID)(nil),      // 2: vouch.ObjectID
-	(*VaultObject)(nil),   // 3: vouch.VaultObject
-	(*PointRef)(nil),      // 4: vouch.PointRef
-	(*VaultPoints)(nil),   // 5: vouch.VaultPoints
-	(*VaultBlocks)(nil),   // 6: vouch.VaultBlocks
-	(*VaultEntry)(nil),    // 7: vouch.VaultEntry
-	(*VaultWalk)(nil),     // 8: vouch.VaultWalk
-	(*VaultAudit)(nil),    // 9: vouch.VaultAudit
-	(*VaultState)(nil),    // 10: vouch.VaultState
-	(*VaultCommand)(nil),  // 11: vouch.VaultCommand
-	(*VaultUpload)(nil),   // 12: vouch.VaultUpload
-	(*VaultPass)(nil),     // 13: vouch.VaultPass
-	(*VaultFindings)(nil), // 14: vouch.VaultFindings
-	(*VaultQuery)(nil),    // 15: vouch.VaultQuery
-	(*VaultPage)(nil),     // 16: vouch.VaultPage
-	(*KeeperStatus)(nil),  // 17: vouch.KeeperStatus
-	(*HistoryMark)(nil),   // 18: vouch.HistoryMark
+	(VaultQuery_Kind)(0),       // 0: vouch.VaultQuery.Kind
+	(RecallRequest_Purpose)(0), // 1: vouch.RecallRequest.Purpose
+	(*VaultTerm)(nil),          // 2: vouch.VaultTerm
+	(*ObjectID)(nil),           // 3: vouch.ObjectID
+	(*VaultObject)(nil),        // 4: vouch.VaultObject
+	(*PointRef)(nil),           // 5: vouch.PointRef
+	(*VaultPoints)(nil),        // 6: vouch.VaultPoints
+	(*VaultBlocks)(nil),        // 7: vouch.VaultBlocks
+	(*VaultEntry)(nil),         // 8: vouch.VaultEntry
+	(*VaultWalk)(nil),          // 9: vouch.VaultWalk
+	(*VaultAudit)(nil),         // 10: vouch.VaultAudit
+	(*VaultState)(nil),         // 11: vouch.VaultState
+	(*VaultCommand)(nil),       // 12: vouch.VaultCommand
+	(*VaultMove)(nil),          // 13: vouch.VaultMove
+	(*VaultUpload)(nil),        // 14: vouch.VaultUpload
+	(*VaultPass)(nil),          // 15: vouch.VaultPass
+	(*VaultFindings)(nil),      // 16: vouch.VaultFindings
+	(*VaultQuery)(nil),         // 17: vouch.VaultQuery
+	(*VaultPage)(nil),          // 18: vouch.VaultPage
+	(*RecallRequest)(nil),      // 19: vouch.RecallRequest
+	(*ColdBlocks)(nil),         // 20: vouch.ColdBlocks
+	(*KeeperStatus)(nil),       // 21: vouch.KeeperStatus
+	(*HistoryMark)(nil),        // 22: vouch.HistoryMark
 }
 var file_vault_proto_depIdxs = []int32{
-	1,  // 0: vouch.ObjectID.term:type_name -> vouch.VaultTerm
-	2,  // 1: vouch.VaultObject.id:type_name -> vouch.ObjectID
-	6,  // 2: vouch.VaultEntry.blocks:type_name -> vouch.VaultBlocks
-	1,  // 3: vouch.VaultState.term:type_name -> vouch.VaultTerm
-	8,  // 4: vouch.VaultState.walk:type_name -> vouch.VaultWalk
-	9,  // 5: vouch.VaultState.audit:type_name -> vouch.VaultAudit
-	9,  // 6: vouch.VaultState.next_audit:type_name -> vouch.VaultAudit
-	4,  // 7: vouch.VaultState.point:type_name -> vouch.PointRef
-	5,  // 8: vouch.VaultState.points:type_name -> vouch.VaultPoints
-	1,  // 9: vouch.VaultCommand.term:type_name -> vouch.VaultTerm
-	18, // 10: vouch.VaultCommand.seen:type_name -> vouch.HistoryMark
-	9,  // 11: vouch.VaultCommand.audit:type_name -> vouch.VaultAudit
-	2,  // 12: vouch.VaultCommand.damage:type_name -> vouch.ObjectID
-	4,  // 13: vouch.VaultCommand.listed:type_name -> vouch.PointRef
-	5,  // 14: vouch.VaultCommand.ask_points:type_name -> vouch.VaultPoints
-	12, // 15: vouch.VaultCommand.adopt:type_name -> vouch.VaultUpload
-	12, // 16: vouch.VaultCommand.shelve:type_name -> vouch.VaultUpload
-	13, // 17: vouch.VaultCommand.pass:type_name -> vouch.VaultPass
-	14, // 18: vouch.VaultCommand.findings:type_name -> vouch.VaultFindings
-	4,  // 19: vouch.VaultCommand.point:type_name -> vouch.PointRef
-	5,  // 20: vouch.VaultCommand.points:type_name -> vouch.VaultPoints
-	2,  // 21: vouch.VaultUpload.id:type_name -> vouch.ObjectID
-	6,  // 22: vouch.VaultUpload.records:type_name -> vouch.VaultBlocks
-	2,  // 23: vouch.VaultPass.emptied:type_name -> vouch.ObjectID
-	6,  // 24: vouch.VaultPass.unread:type_name -> vouch.VaultBlocks
-	3,  // 25: vouch.VaultFindings.strays:type_name -> vouch.VaultObject
-	2,  // 26: vouch.VaultFindings.damaged:type_name -> vouch.ObjectID
-	2,  // 27: vouch.VaultFindings.unerased:type_name -> vouch.ObjectID
-	0,  // 28: vouch.VaultQuery.kind:type_name -> vouch.VaultQuery.Kind
-	10, // 29: vouch.VaultPage.state:type_name -> vouch.VaultState
-	6,  // 30: vouch.VaultPage.blocks:type_name -> vouch.VaultBlocks
-	13, // 31: vouch.VaultPage.pass:type_name -> vouch.VaultPass
-	3,  // 32: vouch.VaultPage.objects:type_name -> vouch.VaultObject
-	18, // 33: vouch.VaultPage.mark:type_name -> vouch.HistoryMark
-	34, // [34:34] is the sub-list for method output_type
-	34, // [34:34] is the sub-list for method input_type
-	34, // [34:34] is the sub-list for extension type_name
-	34, // [34:34] is the sub-list for extension extendee
-	0,  // [0:34] is the sub-list for field type_name
+	2,  // 0: vouch.ObjectID.term:type_name -> vouch.VaultTerm
+	3,  // 1: vouch.VaultObject.id:type_name -> vouch.ObjectID
+	7,  // 2: vouch.VaultEntry.blocks:type_name -> vouch.VaultBlocks
+	2,  // 3: vouch.VaultState.term:type_name -> vouch.VaultTerm
+	9,  // 4: vouch.VaultState.walk:type_name -> vouch.VaultWalk
+	10, // 5: vouch.VaultState.audit:type_name -> vouch.VaultAudit
+	10, // 6: vouch.VaultState.next_audit:type_name -> vouch.VaultAudit
+	5,  // 7: vouch.VaultState.point:type_name -> vouch.PointRef
+	6,  // 8: vouch.VaultState.points:type_name -> vouch.VaultPoints
+	2,  // 9: vouch.VaultCommand.term:type_name -> vouch.VaultTerm
+	22, // 10: vouch.VaultCommand.seen:type_name -> vouch.HistoryMark
+	10, // 11: vouch.VaultCommand.audit:type_name -> vouch.VaultAudit
+	3,  // 12: vouch.VaultCommand.damage:type_name -> vouch.ObjectID
+	5,  // 13: vouch.VaultCommand.listed:type_name -> vouch.PointRef
+	6,  // 14: vouch.VaultCommand.ask_points:type_name -> vouch.VaultPoints
+	14, // 15: vouch.VaultCommand.adopt:type_name -> vouch.VaultUpload
+	14, // 16: vouch.VaultCommand.shelve:type_name -> vouch.VaultUpload
+	15, // 17: vouch.VaultCommand.pass:type_name -> vouch.VaultPass
+	16, // 18: vouch.VaultCommand.findings:type_name -> vouch.VaultFindings
+	5,  // 19: vouch.VaultCommand.point:type_name -> vouch.PointRef
+	6,  // 20: vouch.VaultCommand.points:type_name -> vouch.VaultPoints
+	13, // 21: vouch.VaultCommand.move:type_name -> vouch.VaultMove
+	3,  // 22: vouch.VaultMove.objects:type_name -> vouch.ObjectID
+	3,  // 23: vouch.VaultUpload.id:type_name -> vouch.ObjectID
+	7,  // 24: vouch.VaultUpload.records:type_name -> vouch.VaultBlocks
+	3,  // 25: vouch.VaultPass.emptied:type_name -> vouch.ObjectID
+	7,  // 26: vouch.VaultPass.unread:type_name -> vouch.VaultBlocks
+	4,  // 27: vouch.VaultFindings.strays:type_name -> vouch.VaultObject
+	3,  // 28: vouch.VaultFindings.damaged:type_name -> vouch.ObjectID
+	3,  // 29: vouch.VaultFindings.unerased:type_name -> vouch.ObjectID
+	0,  // 30: vouch.VaultQuery.kind:type_name -> vouch.VaultQuery.Kind
+	11, // 31: vouch.VaultPage.state:type_name -> vouch.VaultState
+	7,  // 32: vouch.VaultPage.blocks:type_name -> vouch.VaultBlocks
+	15, // 33: vouch.VaultPage.pass:type_name -> vouch.VaultPass
+	4,  // 34: vouch.VaultPage.objects:type_name -> vouch.VaultObject
+	22, // 35: vouch.VaultPage.mark:type_name -> vouch.HistoryMark
+	13, // 36: vouch.VaultPage.move:type_name -> vouch.VaultMove
+	1,  // 37: vouch.RecallRequest.purpose:type_name -> vouch.RecallRequest.Purpose
+	38, // [38:38] is the sub-list for method output_type
+	38, // [38:38] is the sub-list for method input_type
+	38, // [38:38] is the sub-list for extension type_name
+	38, // [38:38] is the sub-list for extension extendee
+	0,  // [0:38] is the sub-list for field type_name
 }
 
 func init() { file_vault_proto_init() }
@@ -2061,14 +2474,14 @@ func file_vault_proto_init() {
 	}
 	file_history_proto_init()
 	file_vault_proto_msgTypes[10].OneofWrappers = []any{}
-	file_vault_proto_msgTypes[12].OneofWrappers = []any{}
+	file_vault_proto_msgTypes[13].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_vault_proto_rawDesc), len(file_vault_proto_rawDesc)),
-			NumEnums:      1,
-			NumMessages:   17,
+			NumEnums:      2,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

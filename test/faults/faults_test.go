@@ -45,7 +45,7 @@ func (l *load) revive(names ...string) {
 }
 
 func TestAnyServerCanBeKilledOrPaused(t *testing.T) {
-	l := startLoad(t)
+	l := startLoadWithVault(t)
 	for _, name := range everyRole {
 		l.Kill(name)
 		l.survives("%s killed", name)
@@ -59,7 +59,7 @@ func TestAnyServerCanBeKilledOrPaused(t *testing.T) {
 		l.AwaitReady(name)
 		l.survives("%s resumed", name)
 	}
-	l.finish()
+	l.finishWithVault()
 }
 
 var buildSimulator = sync.OnceValues(func() (string, error) {
@@ -96,7 +96,7 @@ func TestAnyServerCanBeCutOffEitherWayOrSlowed(t *testing.T) {
 		link fleet.Link
 	}{{"cut off", fleet.CutOff}, {"deaf", fleet.Deaf}, {"mute", fleet.Mute}, {"slow", fleet.Slow}} {
 		t.Run(fault.name, func(t *testing.T) {
-			l := startLoad(t)
+			l := startLoadWithVault(t)
 			links := map[string]func(fleet.Link){}
 			for _, name := range everyRole {
 				links[name] = l.rewire(name)
@@ -110,7 +110,7 @@ func TestAnyServerCanBeCutOffEitherWayOrSlowed(t *testing.T) {
 				l.AwaitReady(name)
 				l.survives("%s reconnected", name)
 			}
-			l.finish()
+			l.finishWithVault()
 		})
 	}
 }
@@ -177,7 +177,7 @@ func TestAnyServerReturnsWithAnEmptyOldOrRottenDisk(t *testing.T) {
 }
 
 func TestEveryServerRestartsInTurnAndThenAllAtOnce(t *testing.T) {
-	l := startLoad(t)
+	l := startLoadWithVault(t)
 	var names []string
 	for _, server := range l.Servers {
 		names = append(names, server.Name)
@@ -194,7 +194,7 @@ func TestEveryServerRestartsInTurnAndThenAllAtOnce(t *testing.T) {
 	l.revive(names...)
 	l.awaitFlow()
 	t.Logf("all killed at once: the slowest save took %v", l.takeWorst())
-	l.finish()
+	l.finishWithVault()
 }
 
 func TestSavesQueueWithoutAMajorityOrASecondCopy(t *testing.T) {
@@ -211,7 +211,7 @@ func TestSavesQueueWithoutAMajorityOrASecondCopy(t *testing.T) {
 }
 
 func TestTwoFaultsStopMetadataUntilAnAdministratorDecides(t *testing.T) {
-	l := startLoad(t)
+	l := startLoadWithVault(t)
 	l.RunAdmin("cluster", "recover", "--accept-loss").Fails(1, "no group is waiting")
 	l.Kill("meta1")
 	l.Kill("meta2")
@@ -225,7 +225,7 @@ func TestTwoFaultsStopMetadataUntilAnAdministratorDecides(t *testing.T) {
 	l.RunAdmin("cluster", "recover", "--accept-loss").OK()
 	l.awaitFlow()
 	l.revive("meta1")
-	l.finish()
+	l.finishWithVault()
 }
 
 func (l *load) add(name, role string) {

@@ -119,6 +119,20 @@ func startLoad(t *testing.T) *load {
 	return loadOn(t, testbed.Start(t, 2).WithoutVault())
 }
 
+// startLoadWithVault is for faults that lose no block, since the vault would heal that.
+func startLoadWithVault(t *testing.T) *load {
+	t.Parallel()
+	return loadOn(t, testbed.Start(t, 2))
+}
+
+// finishWithVault also requires a restore point with every save, all of which reads.
+func (l *load) finishWithVault() {
+	l.t.Helper()
+	l.finish()
+	l.RunAdmin("backup").OK()
+	l.RunAdmin("vault", "verify").OK()
+}
+
 func loadOn(t *testing.T, bed *testbed.Bed) *load {
 	l := &load{Bed: bed, t: t}
 	for i := range streams {

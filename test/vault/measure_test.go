@@ -1,6 +1,7 @@
 package vault
 
 import (
+	"context"
 	"crypto/rand"
 	"flag"
 	"fmt"
@@ -15,14 +16,13 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"vouch/internal/blocks/blockclient"
-	"vouch/internal/testbed"
 	"vouch/internal/vault/bucket"
 	"vouch/internal/vault/bucket/buckettest"
 	"vouch/internal/vault/keeper"
 	"vouch/internal/wire"
 )
 
-// These give the figures in docs/vault.md.
+// These give the figures in journal/vault.md.
 var measure = flag.Int("measure", 0, "run the measurements, with this many files in the restore")
 
 func measuring(t *testing.T) {
@@ -31,10 +31,9 @@ func measuring(t *testing.T) {
 	}
 }
 
-// commit does what a gateway does for new files of random bytes, and says when their blocks were stored.
-func (b *bed) commit(folder uint64, files, size int) (stored time.Time, _ error) {
+// commit does what a gateway does for new files of random bytes, and returns their blocks and when those were stored.
+func (b *bed) commit(ctx context.Context, folder uint64, files, size int) (blocks []blockclient.Block, stored time.Time, _ error) {
 	commit := &wire.ShardCommit{Folder: folder, Device: "dev1", Epoch: 1}
-	var blocks []blockclient.Block
 	for range files {
 		data := make([]byte, size)
 		rand.Read(data)
@@ -45,24 +44,24 @@ func (b *bed) commit(folder uint64, files, size int) (stored time.Time, _ error)
 			Place: &wire.Place{Directory: wire.RootDirectory, Name: []byte(rand.Text())},
 		})
 	}
-	if err := b.admin.Blocks.Put(b.t.Context(), folder, commit.Epoch, blocks...); err != nil {
-		return stored, err
+	if err := b.admin.Blocks.Put(ctx, folder, commit.Epoch, blocks...); err != nil {
+		return blocks, stored, err
 	}
 	stored = time.Now()
-	reply, err := b.admin.Meta.Commit(b.t.Context(), commit)
+	reply, err := b.admin.Meta.Commit(ctx, commit)
 	if err == nil && len(reply.Outcomes) != files {
 		err = fmt.Errorf("the commit was refused: %v", reply)
 	}
-	return stored, err
+	return blocks, stored, err
 }
 
-func (b *bed) fill(files, size int) {
+func (b *bed) fill(folder uint64, files, size int) {
 	var commits errgroup.Group
 	commits.SetLimit(4)
 	for batch := min(500, wire.BlockSize/size); files > 0; files -= batch {
 		n := min(batch, files)
 		commits.Go(func() error {
-			_, err := b.commit(b.folder, n, size)
+			_, _, err := b.commit(b.t.Context(), folder, n, size)
 			return err
 		})
 	}
@@ -86,7 +85,7 @@ func TestMeasureAKeeper(t *testing.T) {
 				require.NoError(t, os.RemoveAll(b.Dir+"/"+name+"/vault.key"))
 			}
 			time.Sleep(1500 * time.Millisecond)
-			b.fill(load[0], load[1])
+			b.fill(b.folder, load[0], load[1])
 			before := b.shardState()
 			_, err := b.admin.Meta.ChangeVault(t.Context(), &wire.VaultCommand{Shard: wire.ShardOf(b.folder), Vault: before.Vault, Hurry: true})
 			require.NoError(t, err)
@@ -109,6 +108,15 @@ var (
 	saveRate = flag.Int("rate", 800, "measured saves a second")
 )
 
+func measuredPlace(t *testing.T) string {
+	if *vaultIn == "" {
+		return t.TempDir()
+	}
+	place := filepath.Join(*vaultIn, rand.Text())
+	t.Cleanup(func() { os.RemoveAll(place) })
+	return place
+}
+
 // saves makes them in an open loop over all shards until the test ends: 8 KiB, and 1 MiB for one in twenty-one.
 // The function that it returns logs the times of those that were due in the next few seconds.
 func (b *bed) saves() (report func(what string, seconds int)) {
@@ -122,7 +130,7 @@ func (b *bed) saves() (report func(what string, seconds int)) {
 			due := began.Add(time.Duration(n) * time.Second / time.Duration(*saveRate))
 			time.Sleep(time.Until(due))
 			saves.Go(func() {
-				stored, err := b.commit(wire.FolderID(uint32(1+n%16), 1000), 1, map[bool]int{true: 1 << 20, false: 8 << 10}[n%21 == 0])
+				_, stored, err := b.commit(b.t.Context(), wire.FolderID(uint32(1+n%16), 1000), 1, map[bool]int{true: 1 << 20, false: 8 << 10}[n%21 == 0])
 				if err != nil && b.t.Context().Err() == nil {
 					b.t.Error(err)
 				}
@@ -157,11 +165,7 @@ func (b *bed) saves() (report func(what string, seconds int)) {
 // A tenth of the peak, which never pauses.
 func TestMeasureSaves(t *testing.T) {
 	measuring(t)
-	b, place := start(t), t.TempDir()
-	if *vaultIn != "" {
-		place = filepath.Join(*vaultIn, rand.Text())
-		t.Cleanup(func() { os.RemoveAll(place) })
-	}
+	b, place := start(t), measuredPlace(t)
 	b.keepAt(bucket.Address{Place: place})
 	b.flush()
 	report := b.saves()
@@ -178,27 +182,4 @@ func TestMeasureSaves(t *testing.T) {
 	b.RunAdmin("vault", "off", "--yes").OK()
 	time.Sleep(2 * time.Second)
 	report("no vault", 15)
-}
-
-// One folder is the worst case: one keeper, and one stream to load.
-func TestMeasureARestore(t *testing.T) {
-	measuring(t)
-	b := &bed{Bed: testbed.Start(t, 1), t: t}
-	b.key = b.VaultKey
-	b.connect()
-	b.Shutdown("dev1")
-	b.fill(*measure, 256)
-	began := time.Now()
-	b.RunAdmin("backup").OK()
-	t.Logf("figure: the last point took %.1f s", time.Since(began).Seconds())
-	keys, _, err := b.admin.Meta.Retained(t.Context(), wire.ShardOf(b.folder), wire.BlockKey{Folder: b.folder, Hash: wire.Hash{0xf0}})
-	require.NoError(t, err)
-	b.destroy(b.Vault)
-	began = time.Now()
-	b.load(b.Vault)
-	b.AwaitReady("gateway1")
-	_, err = b.admin.Blocks.Get(t.Context(), b.folder, keys[0].Hash)
-	require.NoError(t, err)
-	t.Logf("figure: %d files: a gateway was ready, and a block read, %.1f s after the load began", *measure, time.Since(began).Seconds())
-	require.Contains(t, b.RunAdmin("folder", "list", "--json").OK(), fmt.Sprint(*measure))
 }

@@ -23,7 +23,7 @@ const (
 type inquiry struct {
 	depth wire.ProbeRequest_Depth
 	// stamp is for the copies that are found, and epoch for those that are made
-	// from a single good one. Zero stamps none, and makes none.
+	// from a single good one. Zero stamps none, and makes none. A cold block needs no copy unless it is to be stamped.
 	stamp, epoch uint64
 	// likelyNew lets two servers call a block missing: new content must not cost a call to every one.
 	likelyNew bool
@@ -125,10 +125,20 @@ func (c *Client) probeRound(ctx context.Context, folder uint64, hashes []wire.Ha
 	if err := c.run(ctx, p, ask); err != nil {
 		return nil, err
 	}
+	var short []wire.Hash
+	for i := 0; i < len(keys) && how.stamp == 0 && !how.keep && !how.likelyNew; i++ {
+		if !p.confirmed(&p.ballots[i]) {
+			short = append(short, hashes[i])
+		}
+	}
+	cold, err := c.inVault(ctx, folder, short, how.depth != wire.ProbeRequest_INDEX)
+	if err != nil {
+		return nil, err
+	}
 	var single []wire.Hash
 	for i, b := range p.ballots {
 		switch mayBeElsewhere := how.final && b.answers() < servers[i]; {
-		case p.confirmed(&b), mayBeElsewhere && b.good > 0:
+		case p.confirmed(&b), mayBeElsewhere && b.good > 0, cold[hashes[i]]:
 		case b.answers() < placement.Quorum, mayBeElsewhere:
 			return nil, unavailable(p.failure)
 		case b.good == 0 || how.epoch == 0:

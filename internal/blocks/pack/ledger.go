@@ -37,12 +37,19 @@ func (s *Store) keys(prefix []byte, after wire.BlockKey, limit int) (keys []wire
 	return keys, err
 }
 
-const patrolNote = "patrolled through"
+// Beat names a patrol, each of which has its own place.
+type Beat string
+
+// The beats.
+const (
+	ForGarbage Beat = "patrolled through"
+	ForCold    Beat = "patrolled for cold blocks through"
+)
 
 // Patrol goes on round the index by limit entries, and returns those that have
 // not been stored or stamped within age.
-func (s *Store) Patrol(age time.Duration, limit int) (keys []wire.BlockKey, err error) {
-	from, err := s.Note(patrolNote)
+func (s *Store) Patrol(beat Beat, age time.Duration, limit int) (keys []wire.BlockKey, err error) {
+	from, err := s.Note(string(beat))
 	if err != nil {
 		return nil, err
 	}
@@ -56,7 +63,7 @@ func (s *Store) Patrol(age time.Duration, limit int) (keys []wire.BlockKey, err 
 		}
 		return limit >= 0
 	})
-	return keys, cmp.Or(err, s.SetNote(patrolNote, next))
+	return keys, cmp.Or(err, s.SetNote(string(beat), next))
 }
 
 // Reader is one of the feed's readers. The feed announces each block that was

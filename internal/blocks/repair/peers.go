@@ -78,11 +78,14 @@ func (r *Repairer) isUp(name string) bool {
 }
 
 // Gone reports a server that has been unreachable for so long that others stand in for it.
-func (r *Repairer) Gone(name string) bool {
+func (r *Repairer) Gone(name string) bool { return r.AwayFor(name, r.cfg.ReplaceAfter) }
+
+// AwayFor reports a server that has been unreachable for longer than that.
+func (r *Repairer) AwayFor(name string, patience time.Duration) bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	p := r.peer(name)
-	return p.failed && r.cfg.Clock().Sub(p.failedAt).Abs() > r.cfg.ReplaceAfter
+	return p.failed && r.cfg.Clock().Sub(p.failedAt).Abs() > patience
 }
 
 // takers returns who can take a copy at this moment.

@@ -61,6 +61,9 @@ func fsckCommand() *cobra.Command {
 	return long(cmd, func(ctx context.Context, admin *cluster.Admin, _ []string) error {
 		defer showElapsed(cmd, "Checking")()
 		admin.Meta.GiveUpAfter(answerTimeout)
+		if err := admin.AuditVault(ctx); err != nil {
+			return fmt.Errorf("the vault has the only copy of some blocks, and cannot be checked: %w", err)
+		}
 		collector := admin.Collector()
 		collector.Bookmark = openBookmark(cmd, admin, "") // It passes only blocks that needed no repair, or have had it.
 		health, err := collector.Fsck(ctx, *repair)
@@ -74,6 +77,9 @@ func fsckCommand() *cobra.Command {
 		} else {
 			_, err = fmt.Fprintf(cmd.OutOrStdout(), "%d blocks: %d missing, %d with a corrupt copy, %d with fewer than three good copies.\n",
 				health.Blocks, health.Missing, health.Corrupt, health.UnderReplicated)
+		}
+		if health.InVault > 0 && !*asJSON {
+			cmd.PrintErrf("%d of them need be only in the vault, which lists their objects. 'vouch admin vault verify' reads those.\n", health.InVault)
 		}
 		if err == nil && health.OneZone > 0 {
 			err = fmt.Errorf("%d blocks have all their good copies in one zone", health.OneZone)

@@ -15,13 +15,14 @@ import (
 	"vouch/internal/cli/cliutil"
 	"vouch/internal/clock"
 	"vouch/internal/cluster"
+	"vouch/internal/config"
 	"vouch/internal/health"
 	"vouch/internal/vault"
 	"vouch/internal/vault/bucket"
 )
 
 func vaultCommand() *cobra.Command {
-	return group("vault", "Keep an encrypted copy in an S3-compatible store", initVaultCommand(), vaultStatusCommand(), verifyVaultCommand(), rotateVaultCommand(), vaultOffCommand())
+	return group("vault", "Keep an encrypted copy in an S3-compatible store", initVaultCommand(), vaultStatusCommand(), verifyVaultCommand(), setVaultCommand(), rotateVaultCommand(), vaultOffCommand())
 }
 
 // addressFlags returns what reads them, for a place.
@@ -146,6 +147,9 @@ func reportVault(ctx context.Context, cmd *cobra.Command, admin *cluster.Admin, 
 	if !asJSON && !v.NewestPoint.IsZero() {
 		fmt.Fprintf(cmd.OutOrStdout(), "Restore points go from %s to %s.\n", v.OldestPoint.Local().Format(time.RFC3339), v.NewestPoint.Local().Format(time.RFC3339))
 	}
+	if !asJSON {
+		fmt.Fprintln(cmd.OutOrStdout(), describeCold(v))
+	}
 	if v.Unerased {
 		cmd.PrintErrln("It may still have a purged file's bytes, until earlier restore points are dropped: see 'vouch admin backups drop --help'.")
 	}
@@ -170,6 +174,16 @@ func describeVault(v *health.Vault) string {
 	return text + fmt.Sprintf(", %.0f s behind, with %s waiting", v.LagS, humanize.IBytes(v.WaitingBytes))
 }
 
+func describeCold(v *health.Vault) string {
+	switch {
+	case v.LocalForS != 0:
+		return fmt.Sprintf("The servers keep blocks for %s. Only the vault need have %s.", config.Duration{Duration: time.Duration(v.LocalForS * float64(time.Second))}, humanize.IBytes(v.ColdBytes))
+	case v.ColdBytes > 0:
+		return fmt.Sprintf("The servers keep every block. %s has yet to come back to them.", humanize.IBytes(v.ColdBytes))
+	}
+	return "The servers keep every block, and all are back."
+}
+
 // showVault reports progress until stop is called.
 func showVault(cmd *cobra.Command, admin *cluster.Admin, doing string) (stop func()) {
 	ctx, stop := context.WithCancel(cmd.Context())
@@ -187,6 +201,37 @@ func showVault(cmd *cobra.Command, admin *cluster.Admin, doing string) (stop fun
 	return stop
 }
 
+func setVaultCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use: "set", Short: "Let old blocks leave the servers, or bring them back",
+		Long: "Block servers drop a block once the vault has had it for --local-for, and it has been read back.\n" +
+			"The vault then has the only copy, and while it is away such files cannot be read.",
+		Example: "  vouch admin vault set --local-for 7d --outlasts-a-site\n  vouch admin vault set --local-for forever",
+		Args:    cobra.NoArgs,
+	}
+	text := cmd.Flags().String("local-for", "", "how long the servers keep a block: a `duration` in s, m, h or d, or forever")
+	declared := cmd.Flags().Bool("outlasts-a-site", false, "declare that the store keeps its objects through the loss of any one site")
+	return long(cmd, func(ctx context.Context, admin *cluster.Admin, _ []string) error {
+		var localFor config.Duration
+		switch {
+		case *text == "forever":
+		case localFor.UnmarshalText([]byte(*text)) != nil || localFor.Duration < time.Second:
+			return cliutil.Usagef("give --local-for a second or more, such as 7d, or forever")
+		case !*declared:
+			return cliutil.Usagef("the vault would have the only copy of older files. If its store outlasts the loss of a site, say so with --outlasts-a-site")
+		}
+		admin.Meta.GiveUpAfter(answerTimeout)
+		if err := admin.SetLocalFor(ctx, localFor.Duration); err != nil {
+			return err
+		}
+		v, err := admin.VaultStatus(ctx)
+		if err == nil {
+			_, err = fmt.Fprintln(cmd.OutOrStdout(), describeCold(v))
+		}
+		return err
+	})
+}
+
 func rotateVaultCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "rotate-key FILE", Short: "Add a key for new objects; earlier ones keep theirs", Args: cobra.ExactArgs(1)}
 	return quick(cmd, func(ctx context.Context, admin *cluster.Admin, args []string) error {
@@ -201,11 +246,12 @@ func rotateVaultCommand() *cobra.Command {
 func vaultOffCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "off", Short: "Stop using the vault; its objects stay until you delete them", Args: cobra.NoArgs}
 	yes := cmd.Flags().BoolP("yes", "y", false, "do it without asking")
+	abandon := cmd.Flags().Bool("abandon", false, "do it though the vault has the only copy of some files, which are then lost")
 	return long(cmd, func(ctx context.Context, admin *cluster.Admin, _ []string) error {
 		if !*yes && !cliutil.Confirm(cmd, "Forget where each block is in the vault? Using it again will upload them all.") {
 			return errors.New("nothing was changed: answer yes, or add --yes")
 		}
 		admin.Meta.GiveUpAfter(answerTimeout)
-		return admin.EndVault(ctx)
+		return admin.EndVault(ctx, *abandon)
 	})
 }

@@ -20,7 +20,7 @@ type defence struct{ name, file, code, without string }
 func TestRemovingADefenceBreaksAPromise(t *testing.T) {
 	removeEach(t, "NeverTakes", 4, 400, []defence{
 		{"a delete obeys the stamp", "blocks/pack/store.go", "case e.stamp < floors[i] && ", "case "},
-		{"garbage is found after the floor is raised", "collect/collect.go", "garbage, err = r.Meta.Unreferenced(ctx, shard, garbage)", ""},
+		{"garbage is found after the floor is raised", "collect/collect.go", "garbage, err = unneeded(ctx, shard, garbage)", ""},
 		{"a late delete carries its own floor", "collect/collect.go", "request := &wire.DeleteBlocksRequest{Floor: raised.epoch,",
 			"raised.epoch, _ = r.Meta.Epoch(ctx, shard)\nrequest := &wire.DeleteBlocksRequest{Floor: raised.epoch,"},
 		{"a commit carries the epoch of its stamps", "collect/simulation/devices_test.go", "commit.Epoch, commit.Unstamped = epoch, nil", "commit.Epoch, commit.Unstamped = 1<<62, nil"},
@@ -31,6 +31,21 @@ func TestRemovingADefenceBreaksAPromise(t *testing.T) {
 		{"a copy stamped since is not handed over", "blocks/repair/settle.go", "append(floors, b.Stamp+1)", "append(floors, 1<<62)"},
 		{"a copy is handed over under one map", "blocks/repair/settle.go", "if agreed && len(b.good)", "if _ = agreed; len(b.good)"},
 		{"an old or empty disk is noticed", "blocks/repair/peers.go", "if !reply.Intact {", "if false {"},
+	})
+}
+
+func TestRemovingADefenceOfColdBlocksBreaksAPromise(t *testing.T) {
+	removeEach(t, "TheVaultKeeps", 20, 1000, []defence{
+		{"a block takes its coldness with it", "meta/catalog/apply.go", "cold = cold || c.holder(blocks[i]).GetCold()", ""},
+		{"what is cold at once is read back", "vault/keeper/upload.go", "err == nil && page.Cold", "false"},
+		{"an object is read whole before it is cold", "vault/keeper/cold.go", "page.Objects, func(*wire.VaultObject) bool { return true })", "page.Objects, func(*wire.VaultObject) bool { return page.State.LocalFor() == 0 })"},
+		{"blocks come back with a stamp", "vault/keeper/cold.go", "opened[i], page.Epoch)", "opened[i], 0)"},
+		{"nothing is shed while blocks come back", "wire/vault.go", "p.GetState().LocalFor() == 0", "p == nil"},
+		{"the only copy is not given up", "meta/catalog/apply.go", "s.GetColdObjects() == 0 || ", "true || "},
+		{"a restored shard's objects are cold", "meta/catalog/points.go", "o.Cold = o.LiveBytes > 0", ""},
+	})
+	removeEach(t, "BlocksLeave", 12, 600, []defence{
+		{"a cold block is found after the floor is raised", "collect/cold.go", "Floor: raised.epoch,", "Floor: raised.epoch + 1<<40,"},
 	})
 }
 
@@ -66,6 +81,8 @@ func TestRemovingARarelyNeededDefenceBreaksAPromise(t *testing.T) {
 		{"the owner is checked after the horizon", "vault/keeper/chief.go", "err := k.check(ctx); err != nil { // After", "err := error(nil); err != nil { // After"},
 		{"a restore checks the horizon", "vault/points/restore.go", "err == nil && p.ID().before(earliest)", "false && p.ID().before(earliest)"},
 		{"a block that has moved is not lost", "vault/keeper/recall.go", " && len(at.Objects) > 0 && at.Objects[0].Id.EqualVT(id)", " && len(at.Objects) > 0"},
+		{"a move counts only under its policy", "meta/catalog/cold.go", " || m.Policy != c.State.Policy", ""},
+		{"a stray is searched before it goes", "vault/keeper/cold.go", "err == nil && page.Blocks.Len() > 0", "false"},
 	})
 }
 

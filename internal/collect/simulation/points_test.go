@@ -21,7 +21,7 @@ import (
 )
 
 func (w *vaultWorld) newSite(owner uint64, shard shardCopy, control *kv.Memory) *site {
-	s := &site{vaultWorld: w, shardCopy: shard, owner: owner, control: control}
+	s := &site{vaultWorld: w, shardCopy: shard, owner: owner, control: control, stamps: map[wire.BlockKey]uint64{}, floors: map[wire.BlockKey]uint64{}}
 	s.index = 1
 	s.reopen()
 	return s
@@ -175,6 +175,13 @@ func (w *vaultWorld) restore() {
 		return
 	} else if err != nil {
 		w.breaks("a point that was claimed cannot be restored: %v", err)
+	}
+	for _, key := range s.retained() {
+		if at := s.locate(key); len(at.Objects) == 0 { // The point lacks it, as its count says.
+			s.supply(key)
+		} else {
+			w.verified[vault.ObjectName(shardID, at.Objects[0].Id)] = true
+		}
 	}
 	w.sites, w.changed = append(w.sites, s), true
 	w.seen.restores++

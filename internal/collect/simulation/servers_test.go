@@ -52,7 +52,7 @@ func (w *world) boot(s *server) {
 	s.layout = w.layout
 	s.repairer, err = repair.New(repair.Config{
 		Name: s.name, Store: s.store, Peers: blockNetwork{w}, Layout: func() *placement.Layout { return s.layout },
-		ReplaceAfter: 3 * time.Second, Clock: w.now, Logger: quiet, Copied: suspect{w: w}, Dropped: suspect{w: w},
+		ReplaceAfter: 3 * time.Second, Clock: w.now, Logger: quiet, Copied: suspect{w: w}, Dropped: suspect{w: w}, Collectable: w.collectable,
 	})
 	require.NoError(w.t, err)
 	forever := func(rest int, work func()) {
@@ -78,6 +78,9 @@ func (w *world) boot(s *server) {
 		_ = w.collector().Step(w.ctx, s.name, s.store, 0) // It fails when a message is lost.
 		if w.diskLost {                                   // Otherwise Step alone has to find all the garbage.
 			_ = w.collector().Patrol(w.ctx, s.name, s.store, 0, 20)
+		}
+		if w.vault != nil {
+			_ = w.collector().Shed(w.ctx, s.name, s.store, 100)
 		}
 		_, _, err := s.store.Reclaim(w.ctx, 0.3, s.store.LastPack())
 		require.NoError(w.t, err)

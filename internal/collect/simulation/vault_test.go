@@ -58,6 +58,8 @@ type site struct {
 	logs    [2]*changes.Log // By group.
 	rivals  int
 	files   []uint64
+	stamps  map[wire.BlockKey]uint64 // Of the block servers' copies.
+	floors  map[wire.BlockKey]uint64 // The highest that a delete of a cold block has carried.
 }
 
 type vaultWorld struct {
@@ -78,10 +80,12 @@ type vaultWorld struct {
 	landed              map[string]int  // The step in which each object did.
 	doomed              map[string]bool // Some delete has been sent for it.
 	spoilt              map[string]bool
+	verified            map[string]bool       // It has been read back whole, and was sound.
+	died                map[wire.BlockKey]int // The last step in which a block stopped being retained.
 	held                map[string][]wire.BlockKey
 	wentBack, flickered bool
 	changed             bool
-	seen                struct{ shelved, fenced, deleted, purges, erased, recalled, spoilt, points, restores, gaps int }
+	seen                struct{ shelved, fenced, deleted, purges, erased, recalled, spoilt, points, restores, gaps, shed, returned int }
 }
 
 func (w *vaultWorld) must(err error) { require.NoError(w.t, err) }
@@ -99,6 +103,9 @@ func (w *site) apply(command *wire.ShardCommand) *folder.Result {
 	command = command.CloneVT()
 	command.Format, command.TimeNs, command.RunningNs, command.Reign = formats.Shard, w.time(), w.time(), w.reign
 	w.index, w.changed = w.index+1, true
+	if command.Usage != nil || command.Purge != nil {
+		defer w.noteDeaths(w.retained())
+	}
 	for tx := (&changes.Tx{Tx: w.keys}); ; {
 		history.Note(tx, w.reign, w.index)
 		result, err := folder.Apply(tx, command)
@@ -157,12 +164,22 @@ func (w *site) ChangeVault(_ context.Context, command *wire.VaultCommand) (*wire
 
 func (w *site) GetBlock(_ context.Context, folder uint64, hash wire.Hash) (blockclient.Block, error) {
 	key := wire.BlockKey{Folder: folder, Hash: hash}
-	return call(w.scheduler, func() (blockclient.Block, error) {
-		if w.lost[key] || !w.locate(key).Retained && w.oneIn(2) {
+	block, err := call(w.scheduler, func() (blockclient.Block, error) {
+		if _, stored := w.stamps[key]; !stored {
+			return blockclient.Block{}, errShed
+		} else if w.lost[key] || !w.locate(key).Retained && w.oneIn(2) {
 			return blockclient.Block{}, blockclient.ErrNotFound
 		}
 		return blockclient.Block{Hash: hash, Data: w.content[key]}, nil
 	})
+	if !errors.Is(err, errShed) {
+		return block, err
+	}
+	recalled, err := w.config().Recall(w.ctx, &wire.RecallRequest{Key: key.Append(nil), Purpose: wire.RecallRequest_PASS}, w.store)
+	if errors.Is(err, keeper.ErrNoCopy) {
+		err = blockclient.ErrNotFound
+	}
+	return blockclient.Block{Hash: hash, Data: recalled.Data}, err
 }
 
 // bucketNetwork reaches the bucket.
@@ -201,7 +218,12 @@ func (n bucketNetwork) Get(_ context.Context, name string, offset, length int64)
 	if n.stormy && n.current.owner == "reader" && n.oneIn(2) { // Long enough for its block to move.
 		n.sleep(3000)
 	}
-	return call(n.scheduler, func() ([]byte, error) { return n.shown().Get(n.ctx, name, offset, length) })
+	return call(n.scheduler, func() ([]byte, error) {
+		if id, size := wire.ParseObjectID(strings.TrimPrefix(name, "blocks/1/")), len(n.bucket.Bytes(name)); id != nil && !n.away && offset == 0 && length > int64(size) {
+			n.verified[name] = n.verified[name] || n.vault.Read(n.ctx, shardID, id, uint32(size), func(wire.BlockKey, []byte) {}) == nil
+		}
+		return n.shown().Get(n.ctx, name, offset, length)
+	})
 }
 
 func (n bucketNetwork) List(_ context.Context, dir, after string, limit int) ([]bucket.Object, error) {
@@ -260,6 +282,7 @@ func (w *site) save(file uint64) {
 		w.had[file] = append(slices.Clip(w.had[file]), key)
 	}
 	delete(w.lost, key)
+	w.store(pack.Block{Key: key, Stamp: w.query(&wire.VaultQuery{}).Epoch})
 	for _, commit := range w.apply(&wire.ShardCommand{Commits: []*wire.ShardCommit{{Folder: id, Device: "editor", Ops: []*wire.Op{op}, Epoch: 1 << 62}}}).Commits {
 		w.heads[file] = commit.Revisions[0]
 	}
@@ -285,10 +308,11 @@ func (w *site) recall(key wire.BlockKey) {
 		return reply.Folders[0].Usage
 	}
 	reign, before, purgesAtStore := w.reign, w.locate(key), uint64(0)
-	block, err := w.config().Recall(w.ctx, key, func(pack.Block) {
+	block, err := w.config().Recall(w.ctx, &wire.RecallRequest{Key: key.Append(nil), Purpose: wire.RecallRequest_Purpose(w.random.IntN(2))}, func(block pack.Block) {
 		if w.stormy && w.oneIn(3) {
 			w.sleep(1500)
 		}
+		w.store(block)
 		if _, purged := w.purged[key]; purged {
 			purgesAtStore = usage().Purges
 		}
@@ -348,7 +372,9 @@ func (w *site) checkOwn() {
 		return
 	}
 	for _, key := range w.retained() {
-		for _, o := range w.locate(key).Objects {
+		at := w.locate(key)
+		w.checkCopies(key, at)
+		for _, o := range at.Objects {
 			name := vault.ObjectName(shardID, o.Id)
 			if _, landed := w.landed[name]; !landed || w.doomed[name] && !w.wentBack {
 				w.breaks("retained block %s is located in %s, which is not there or is being deleted", key, name)
@@ -377,8 +403,9 @@ func (w *site) checkErased(butStrays bool) {
 
 func (w *vaultWorld) storm(goesBack, spoils, restores bool) {
 	w.stormy, w.mildness = true, []int{0, 3, 10}[w.random.IntN(3)]
+	forgetful := 20 * w.random.IntN(2)
 	w.sites[0].begin()
-	earlier := w.sites[0].clone()
+	earlier, earlierStep := w.sites[0].clone(), 0
 	for ; w.step < vaultStormSteps; w.tick(w.checkSafety) {
 		s := w.sites[w.random.IntN(len(w.sites))]
 		switch s.live(); {
@@ -392,11 +419,10 @@ func (w *vaultWorld) storm(goesBack, spoils, restores bool) {
 			w.spoil()
 		case restores && w.oneIn(2500):
 			w.spawn("administrator", w.restore)
-		case goesBack && w.oneIn(100):
-			earlier = s.clone()
-		case goesBack && w.oneIn(500):
-			s.shardCopy, w.wentBack = earlier.clone(), true
-			s.reopen()
+		case goesBack && w.oneIn(100*(1+forgetful)):
+			earlier, earlierStep = s.clone(), w.step
+		case goesBack && w.oneIn(500*(1+forgetful/4)):
+			s.goBack(earlier.clone(), earlierStep)
 			for range w.random.IntN(8) {
 				s.save(s.files[0])
 			}
@@ -404,6 +430,11 @@ func (w *vaultWorld) storm(goesBack, spoils, restores bool) {
 	}
 	w.stormy, w.away = false, false
 	clear(w.lost) // Devices supply them.
+	for name := range w.spoilt {
+		for _, s := range w.sites {
+			s.supply(w.held[name]...)
+		}
+	}
 }
 
 func (w *site) begin() {
@@ -414,6 +445,7 @@ func (w *site) begin() {
 	for n := range 1 + w.rivals {
 		w.keep(n)
 	}
+	w.spawn("collector", w.shed)
 }
 
 // live is one step of a cluster's life.
@@ -446,6 +478,10 @@ func (w *site) live() {
 		w.reopen()
 	case w.oneIn(250):
 		w.dropPoints()
+	case w.oneIn(1200):
+		w.setLocalFor([]time.Duration{0, time.Second, time.Minute}[w.random.IntN(3)])
+	case w.state().GetColdObjects() > 0 && w.oneIn(2000):
+		w.apply(&wire.ShardCommand{Vault: &wire.VaultCommand{Attach: new("")}})
 	}
 }
 
@@ -461,13 +497,15 @@ func (w *vaultWorld) await(what string, done func() bool) {
 func (w *site) calm() {
 	ask := &wire.VaultCommand{Vault: w.vault.ID(), Audit: &wire.VaultAudit{ReadAll: len(w.spoilt) > 0}}
 	audit := w.apply(&wire.ShardCommand{Vault: ask}).State.Vault.NextAudit.Number
+	w.setLocalFor(time.Duration(w.random.IntN(2)) * time.Second)
 	w.await("the keeper never finishes", func() bool {
 		page := w.query(&wire.VaultQuery{})
 		s := page.State
 		if w.step%100 == 0 && (s.Deleted < s.Retired || s.Points.GetDropNs() < s.Points.GetNewestNs()) {
 			w.dropPoints()
 		}
-		return s.Points.GetDroppedNs() == s.Points.GetNewestNs() && page.Lag() == 0 && s.Audits >= audit && s.Erased() && s.ToEmpty+s.Damaged+s.Unread+s.QueuedBytes+s.RetiredBytes == 0
+		return s.Points.GetDroppedNs() == s.Points.GetNewestNs() && page.Lag() == 0 && s.Audits >= audit && s.Erased() && s.ToEmpty+s.Damaged+s.Unread+s.QueuedBytes+s.RetiredBytes == 0 &&
+			(s.LocalFor() == 0 && s.ColdBytes == 0 || s.LocalFor() != 0 && s.ColdBytes == s.Bytes)
 	})
 	live := uint64(0)
 	for _, key := range w.retained() {
@@ -498,7 +536,7 @@ func simulateVault(t *testing.T, seed uint64) *vaultWorld {
 		scheduler: newScheduler(seed), t: t, ctx: t.Context(), key: vault.NewKey(bucket.Address{Place: "/"}), bucket: buckettest.NewMemory(),
 		states:  map[[2]uint64]shardCopy{},
 		content: map[wire.BlockKey][]byte{}, lost: map[wire.BlockKey]bool{}, held: map[string][]wire.BlockKey{},
-		landed: map[string]int{}, doomed: map[string]bool{}, spoilt: map[string]bool{},
+		landed: map[string]int{}, doomed: map[string]bool{}, spoilt: map[string]bool{}, verified: map[string]bool{}, died: map[wire.BlockKey]int{},
 	}
 	t.Cleanup(func() { w.kill(func(string) bool { return true }) })
 	first := w.newSite(0, shardCopy{keys: kv.NewMemory(), heads: map[uint64]*wire.Revision{}, had: map[uint64][]wire.BlockKey{}, purged: map[wire.BlockKey]int{}}, kv.NewMemory())
@@ -509,6 +547,7 @@ func simulateVault(t *testing.T, seed uint64) *vaultWorld {
 		first.save(10 + file)
 	}
 	first.apply(&wire.ShardCommand{Vault: &wire.VaultCommand{Vault: w.vault.ID(), Attach: new("")}})
+	first.setLocalFor(time.Duration(w.random.IntN(2)) * time.Second)
 	w.storm(seed%4 == 1, seed%4 == 2, seed%4 == 3)
 	w.await("late requests go on", func() bool {
 		return w.step > vaultStormSteps+5000 && !slices.ContainsFunc(w.actors, func(a *actor) bool { return a.owner == "administrator" || a.owner == "reader" })

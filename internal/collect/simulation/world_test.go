@@ -17,6 +17,7 @@ import (
 	"vouch/internal/blocks/placement"
 	"vouch/internal/meta/folder"
 	"vouch/internal/sim/faultdisk"
+	"vouch/internal/vault/keeper"
 	"vouch/internal/wire"
 )
 
@@ -44,6 +45,7 @@ type world struct {
 	devices  int // Those still at work.
 	variety  int
 	loseDisk func()
+	vault    *keeper.Config // If blocks may leave the servers.
 
 	// What the checker knows: only the revisions that the shard announced.
 	revisions []*revision
@@ -92,7 +94,7 @@ func (w *world) passSeason() {
 	w.revisions = slices.DeleteFunc(w.revisions, func(r *revision) bool { return r.replaced && r.replacedIn < w.seasons-1 })
 }
 
-// census returns the retained blocks, and who has a good copy of any block.
+// census returns the retained blocks that are not cold, and who has a good copy of any block.
 // With onlySafe it leaves out copies that some delete would take if it came again.
 func (w *world) census(onlySafe bool) (retained map[wire.BlockKey]bool, holders map[wire.BlockKey][]string) {
 	retained, holders = map[wire.BlockKey]bool{}, map[wire.BlockKey][]string{}
@@ -100,6 +102,9 @@ func (w *world) census(onlySafe bool) (retained map[wire.BlockKey]bool, holders 
 		for _, key := range r.keys {
 			retained[key] = true
 		}
+	}
+	for _, key := range w.cold() {
+		delete(retained, key)
 	}
 	for _, s := range w.servers {
 		keys, err := s.store.List(wire.BlockKey{}, 1<<20)
@@ -133,6 +138,9 @@ func (w *world) checkSafety() {
 func (w *world) unsettled() error {
 	if w.devices > 0 {
 		return fmt.Errorf("%d devices cannot finish their saves", w.devices)
+	}
+	if w.vault != nil && !w.allMoved() {
+		return fmt.Errorf("blocks have yet to become cold, or warm: %v", w.vaultPage(&wire.VaultQuery{}).State)
 	}
 	retained, holders := w.census(false)
 	for key := range holders {

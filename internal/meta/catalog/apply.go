@@ -15,9 +15,11 @@ const budget = 2048
 // Apply runs a command, and reports whether it should be given again.
 func (c *Catalog) Apply(command *wire.VaultCommand, timeNs int64) (more bool) {
 	switch s := c.State; {
-	case command.Attach != nil:
+	case command.Attach != nil && (s.GetColdObjects() == 0 || command.Abandon || bytes.Equal(command.Vault, s.Vault)):
 		return c.attach(command.Vault, *command.Attach, timeNs)
 	case !s.Attached() || !bytes.Equal(command.Vault, s.Vault):
+	case command.LocalForNs != nil:
+		c.setLocalFor(*command.LocalForNs)
 	case command.Hurry:
 		s.Hurried, s.HurriedChanges = s.Queued, s.Changes
 	case s.Adopting:
@@ -45,11 +47,12 @@ func (c *Catalog) Apply(command *wire.VaultCommand, timeNs int64) (more bool) {
 		s.Serial = command.Serial
 		for _, upload := range command.Shelve {
 			if upload.Id.GetTerm().EqualVT(s.Term) {
-				c.shelve(upload)
+				c.shelve(upload, false)
 			}
 		}
 		c.notePoint(command.Point)
 		c.notePoints(command.Points)
+		c.move(command.Move)
 		c.pass(command.Pass, timeNs)
 		c.find(command.Findings, timeNs)
 		c.forget(command.Deleted)
@@ -95,15 +98,17 @@ func (c *Catalog) attach(vault []byte, place string, timeNs int64) (more bool) {
 	return false
 }
 
-func (c Catalog) shelve(upload *wire.VaultUpload) {
+// shelve makes an object cold if it takes a block from one that is.
+func (c Catalog) shelve(upload *wire.VaultUpload, cold bool) {
 	if kv.Get(c.Tx, objectKey(slotOf(upload.Id))) != nil {
 		return
 	}
-	o := &wire.VaultObject{Id: upload.Id, Size: upload.Size}
+	o := &wire.VaultObject{Id: upload.Id, Size: upload.Size, ShelvedNs: c.State.ClockNs}
 	blocks, seen := c.Blocks.Get(wire.SplitKeys(upload.Records.GetKeys())), map[wire.BlockKey]bool{}
 	for i := range upload.Records.Len() {
 		key, length := upload.Records.Key(i), upload.Records.Lengths[i]
 		if !seen[key] && length > 0 && c.wants(blocks[i]) {
+			cold = cold || c.holder(blocks[i]).GetCold()
 			c.Release(key.Folder, blocks[i].Location)
 			c.Blocks.Locate(key, *blocks[i], location{o.Id.Term.Number, o.Id.Number, uint64(o.RecordBytes), uint64(length)}.encode())
 			o.LiveBytes += length
@@ -113,6 +118,7 @@ func (c Catalog) shelve(upload *wire.VaultUpload) {
 		o.RecordBytes, seen[key] = o.RecordBytes+length, true
 	}
 	c.State.Objects, c.State.Bytes = c.State.Objects+1, c.State.Bytes+uint64(o.Size)
+	c.setCold(o, cold)
 	c.settle(o)
 }
 
@@ -125,6 +131,7 @@ func (c Catalog) damage(id *wire.ObjectID, timeNs int64) {
 	}
 	o.Damaged, o.Leaving = true, true
 	c.State.Damaged, c.State.DamageFound = c.State.Damaged+1, c.State.DamageFound+1
+	c.State.Salvaged = 0
 	c.emptied(slotOf(id))
 	c.settle(o)
 	if c.State.Walk == nil {
@@ -163,6 +170,9 @@ func (c Catalog) pass(p *wire.VaultPass, timeNs int64) {
 	for _, id := range p.Emptied {
 		c.emptied(slotOf(id))
 	}
+	if p.DamageFound == s.DamageFound {
+		s.Salvaged = max(s.Salvaged, p.Salvaged)
+	}
 	unread := &wire.VaultBlocks{}
 	for key, length := range p.Unread.All() {
 		if kv.Get(c.Tx, unreadKey(key)) == nil {
@@ -188,7 +198,8 @@ func (c Catalog) find(f *wire.VaultFindings, timeNs int64) {
 	}
 	for _, stray := range f.Strays { // Its term has ended, so it can never be shelved.
 		if !stray.Id.GetTerm().EqualVT(s.Term) && c.object(stray.Id) == nil {
-			c.retire(stray)
+			c.retire(&wire.VaultObject{Id: stray.Id, Size: stray.Size, Stray: true})
+			s.Strays = s.Retired
 		}
 	}
 	for _, id := range f.Damaged {

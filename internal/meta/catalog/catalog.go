@@ -3,7 +3,7 @@
 // A block's location is stored with its count of references, and goes with it. An object's live bytes are
 // those of the records that are some block's location, so only that can lower them, and at zero the object
 // is retired. Nothing is ever located in a retired object, and nothing else is ever deleted.
-// It stays until no restore point is from before its retirement.
+// It stays until no restore point is from before its retirement. cold.go has the rules for blocks that only the vault keeps.
 //
 // The keys, with their values:
 //
@@ -99,13 +99,20 @@ func (c Catalog) object(id *wire.ObjectID) *wire.VaultObject {
 	return nil
 }
 
+// holder returns nil unless the block is retained, and has a location.
+func (c Catalog) holder(b *Block) *wire.VaultObject {
+	if b == nil {
+		return nil
+	} else if l, located := c.decode(b.Location); located {
+		return c.objectAt(l)
+	}
+	return nil
+}
+
 // wants reports a retained block that has no location which is to stay.
 func (c Catalog) wants(b *Block) bool {
-	if b == nil {
-		return false
-	}
-	l, located := c.decode(b.Location)
-	return !located || c.objectAt(l).Leaving
+	o := c.holder(b)
+	return b != nil && (o == nil || o.Leaving)
 }
 
 // Queue notes blocks that have just come to be retained.
@@ -144,6 +151,7 @@ func (c Catalog) settle(o *wire.VaultObject) {
 	switch s, slot := c.State, slotOf(o.Id); {
 	case o.LiveBytes == 0:
 		s.Objects, s.Bytes = s.Objects-1, s.Bytes-uint64(o.Size)
+		c.setCold(o, false)
 		c.retire(o)
 		if o.Damaged {
 			s.Damaged--
@@ -164,7 +172,7 @@ func (c Catalog) settle(o *wire.VaultObject) {
 
 func (c Catalog) retire(o *wire.VaultObject) {
 	c.State.Retired, c.State.RetiredBytes = c.State.Retired+1, c.State.RetiredBytes+uint64(o.Size)
-	kv.Save(c.Tx, retiredKey(c.State.Retired), &wire.VaultObject{Id: o.Id, Size: o.Size, RetiredNs: c.State.ClockNs})
+	kv.Save(c.Tx, retiredKey(c.State.Retired), &wire.VaultObject{Id: o.Id, Size: o.Size, Stray: o.Stray, RetiredNs: c.State.ClockNs})
 	c.Changed() // Only a later point lets it go.
 }
 

@@ -1,8 +1,10 @@
 package catalog
 
 import (
+	"bytes"
 	"cmp"
 
+	"vouch/internal/meta/kv"
 	"vouch/internal/wire"
 )
 
@@ -80,12 +82,24 @@ func Restored(s *wire.VaultState) *wire.VaultState {
 	s = s.CloneVT()
 	s.Term, s.Adopting = &wire.VaultTerm{Number: s.Term.GetNumber()}, true
 	s.Point, s.Points, s.ChangedNs, s.UnlistedNs = nil, nil, 0, 0
+	s.ColdObjects, s.ColdBytes, s.Moved = s.Objects, s.Bytes, ""
 	return s
+}
+
+// RestoredValue goes with Restored, for each of the catalog's keys. The new servers have no block, so every object is cold.
+func RestoredValue(key, value []byte) []byte {
+	if !bytes.HasPrefix(key, table('o')) {
+		return value
+	}
+	o := kv.Decode[wire.VaultObject](key, value)
+	o.Cold = o.LiveBytes > 0
+	value, _ = o.MarshalVT() // It cannot fail.
+	return value
 }
 
 func (c Catalog) adopt(uploads []*wire.VaultUpload, place *string) {
 	for _, upload := range uploads {
-		c.shelve(upload)
+		c.shelve(upload, true)
 	}
 	if s := c.State; place != nil {
 		s.Adopting, s.Place, s.Hurried, s.ChangedNs = false, *place, s.Queued, 0

@@ -26,7 +26,7 @@ func (c Catalog) Query(q *wire.VaultQuery) *wire.VaultPage {
 		page.OldestNs = kv.Load[wire.VaultEntry](c.Tx, queueKey(c.State.Passed+1)).TimeNs
 	}
 	if c.State.Deleted < c.State.Retired {
-		page.Deletable = kv.Load[wire.VaultObject](c.Tx, retiredKey(c.State.Deleted+1)).RetiredNs <= c.State.HorizonNs
+		page.Deletable = c.deletable(c.State.Deleted+1, kv.Load[wire.VaultObject](c.Tx, retiredKey(c.State.Deleted+1)))
 	}
 	limit := int(cmp.Or(min(q.Limit, pageBlocks), pageBlocks))
 	add := func(o *wire.VaultObject) bool {
@@ -34,12 +34,20 @@ func (c Catalog) Query(q *wire.VaultQuery) *wire.VaultPage {
 		return len(page.Objects) < limit
 	}
 	switch q.Kind {
+	case wire.VaultQuery_STATE:
+		page.CoolestNs = c.coolest()
+	case wire.VaultQuery_COLD:
+		c.addCold(page.Blocks, wire.SplitKeys(q.Keys))
+	case wire.VaultQuery_TO_MOVE:
+		page.Move = c.toMove(q.DueNs, add)
+	case wire.VaultQuery_STRAYS:
+		page.Pass = c.strays(add)
 	case wire.VaultQuery_QUEUE:
-		page.Pass, page.Dropped = c.queued(page.Blocks, limit, cmp.Or(q.DueNs, math.MaxInt64))
+		page.Pass, page.Dropped = c.queued(page, limit, cmp.Or(q.DueNs, math.MaxInt64))
 	case wire.VaultQuery_WALK:
-		page.Pass = c.walk(page.Blocks, limit)
+		page.Pass = c.walk(page, limit)
 	case wire.VaultQuery_KEYS:
-		c.addWanted(page.Blocks, wire.SplitKeys(q.Keys))
+		c.addWanted(page, wire.SplitKeys(q.Keys))
 	case wire.VaultQuery_OBJECTS:
 		kv.Scan(c.Tx, objectKey(q.After[:min(len(q.After), wire.SlotSize)]), table('o').End(), func(key, value []byte) bool {
 			o := kv.Decode[wire.VaultObject](key, value)
@@ -52,7 +60,7 @@ func (c Catalog) Query(q *wire.VaultQuery) *wire.VaultPage {
 	case wire.VaultQuery_RETIRED:
 		kv.Scan(c.Tx, retiredKey(c.State.Deleted+1), table('r').End(), func(key, value []byte) bool {
 			o := kv.Decode[wire.VaultObject](key, value)
-			return o.RetiredNs <= c.State.HorizonNs && add(o)
+			return c.deletable(kv.LastNumber(key), o) && add(o)
 		})
 	case wire.VaultQuery_LOCATE:
 		for _, b := range c.Blocks.Get(wire.SplitKeys(q.Keys)) {
@@ -65,7 +73,23 @@ func (c Catalog) Query(q *wire.VaultQuery) *wire.VaultPage {
 	return page
 }
 
-func (c Catalog) queued(wanted *wire.VaultBlocks, limit int, dueNs int64) (_ *wire.VaultPass, dropped bool) {
+func (c Catalog) deletable(position uint64, o *wire.VaultObject) bool {
+	return o.RetiredNs <= c.State.HorizonNs && (!o.Stray || position <= c.State.Salvaged)
+}
+
+// strays gives those that have yet to be searched. After a rollback they may have the only copies of retained blocks.
+func (c Catalog) strays(add func(*wire.VaultObject) bool) *wire.VaultPass {
+	from := max(c.State.Salvaged, c.State.Deleted)
+	pass := &wire.VaultPass{DamageFound: c.State.DamageFound}
+	kv.Scan(c.Tx, retiredKey(from+1), retiredKey(min(from+pageRows, c.State.Strays)+1), func(key, value []byte) bool {
+		o := kv.Decode[wire.VaultObject](key, value)
+		pass.Salvaged = kv.LastNumber(key)
+		return !o.Stray || add(o)
+	})
+	return pass
+}
+
+func (c Catalog) queued(page *wire.VaultPage, limit int, dueNs int64) (_ *wire.VaultPass, dropped bool) {
 	pass, keys, bytes := &wire.VaultPass{}, []wire.BlockKey(nil), uint64(0)
 	kv.Scan(c.Tx, queueKey(c.State.Passed+1), table('q').End(), func(key, value []byte) bool {
 		entry := kv.Decode[wire.VaultEntry](key, value)
@@ -76,31 +100,34 @@ func (c Catalog) queued(wanted *wire.VaultBlocks, limit int, dueNs int64) (_ *wi
 		// Passing an entry costs the shard about what shelving a block does.
 		return len(keys) < limit && bytes < pageBytes && pass.Through-c.State.Passed < budget
 	})
-	return pass, c.addWanted(wanted, keys)
+	return pass, c.addWanted(page, keys)
 }
 
-func (c Catalog) addWanted(wanted *wire.VaultBlocks, keys []wire.BlockKey) (dropped bool) {
+func (c Catalog) addWanted(page *wire.VaultPage, keys []wire.BlockKey) (dropped bool) {
 	seen := make(map[wire.BlockKey]bool, len(keys))
 	for i, b := range c.Blocks.Get(keys) {
-		if !seen[keys[i]] && c.wants(b) {
-			wanted.Add(keys[i], lengthOf(*b))
+		if !seen[keys[i]] {
+			c.addIfWanted(page, keys[i], b)
 		}
 		seen[keys[i]], dropped = true, dropped || b == nil
 	}
 	return dropped
 }
 
-func lengthOf(b Block) uint32 { return cmp.Or(b.Length, wire.BlockSize) }
+func (c Catalog) addIfWanted(page *wire.VaultPage, key wire.BlockKey, b *Block) (bytes uint32) {
+	if c.wants(b) {
+		bytes, page.Cold = cmp.Or(b.Length, wire.BlockSize), page.Cold || c.holder(b).GetCold()
+		page.Blocks.Add(key, bytes)
+	}
+	return bytes
+}
 
-func (c Catalog) walk(wanted *wire.VaultBlocks, limit int) *wire.VaultPass {
+func (c Catalog) walk(page *wire.VaultPage, limit int) *wire.VaultPass {
 	pass, rows, bytes := &wire.VaultPass{Walked: []byte{}}, 0, 0
 	after := slices.Concat(wire.SplitKeys(c.State.Walk.GetAfter()), []wire.BlockKey{{}})[0]
 	c.Blocks.Scan(after, func(key wire.BlockKey, b Block) bool {
-		if c.wants(&b) {
-			wanted.Add(key, lengthOf(b))
-			bytes += int(lengthOf(b))
-		}
-		if rows++; rows == pageRows || wanted.Len() == limit || bytes >= pageBytes {
+		bytes += int(c.addIfWanted(page, key, &b))
+		if rows++; rows == pageRows || page.Blocks.Len() == limit || bytes >= pageBytes {
 			pass.Walked = key.Append(nil)
 		}
 		return len(pass.Walked) == 0

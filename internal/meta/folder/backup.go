@@ -46,6 +46,9 @@ func Restored(entries iter.Seq[pages.Entry], restore *wire.Restore) iter.Seq[pag
 			return yield(pages.Entry{Key: key, Value: kv.Get(stored, key)})
 		}
 		for e := range withoutLocks(entries) {
+			if restore.FromVault {
+				e.Value = catalog.RestoredValue(e.Key, e.Value)
+			}
 			if order := bytes.Compare(e.Key, key); order == 0 {
 				stored.Set(e.Key, e.Value)
 			} else if order > 0 && !passed && !pass() || (e.Key[0] != catalog.Tag || restore.FromVault) && !yield(e) {

@@ -2,9 +2,11 @@ package metaclient
 
 import (
 	"context"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
+	"vouch/internal/rpc"
 	"vouch/internal/wire"
 )
 
@@ -16,6 +18,15 @@ func (c *Client) QueryVault(ctx context.Context, q *wire.VaultQuery) (*wire.Vaul
 // ChangeVault gives a shard's catalog a command. Repeating one is harmless.
 func (c *Client) ChangeVault(ctx context.Context, command *wire.VaultCommand) (*wire.VaultState, error) {
 	return call(ctx, c, command.Shard, bulk, wire.MetaChangeVault, command)
+}
+
+// Cold returns those of some blocks that the vault stands in for, and how long servers keep a copy of one all the same.
+func (c *Client) Cold(ctx context.Context, shard uint32, keys []wire.BlockKey) (cold []wire.BlockKey, localFor time.Duration, _ error) {
+	page, err := c.QueryVault(ctx, &wire.VaultQuery{Shard: shard, Kind: wire.VaultQuery_COLD, Keys: wire.JoinKeys(keys)})
+	if rpc.CodeOf(err) == rpc.Invalid { // The shard is of a release that has no vault.
+		err = nil
+	}
+	return page.Shed(), page.GetState().LocalFor(), err
 }
 
 // State reads a page of a group's keys.

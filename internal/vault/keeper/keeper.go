@@ -51,7 +51,10 @@ type Config struct {
 	Shards Shards
 	Blocks interface {
 		GetBlock(ctx context.Context, folder uint64, hash wire.Hash) (blockclient.Block, error)
+		Put(ctx context.Context, folder, epoch uint64, blocks ...blockclient.Block) error
 	}
+	// Crowded, if set, reports that the servers are short of room.
+	Crowded func() bool
 	// Slots has room for each object that may be in memory. If it is nil, all is done in turn.
 	Slots chan struct{}
 	// GiveWay, if set, is called after each block is read, and may wait.
@@ -64,6 +67,8 @@ type Config struct {
 type Keeper struct {
 	Config
 	Shard uint32
+	// Trouble is why the work that can wait is waiting. It holds up no upload and no point.
+	Trouble error
 
 	term    *wire.VaultTerm
 	serial  uint64
@@ -76,6 +81,7 @@ type Keeper struct {
 	putOffNs int64 // When a point last was.
 	chief    *chief
 	lookedNs int64
+	restedNs int64 // When the work that can wait last had to.
 }
 
 // Step does a page of each kind of work that is due, and reports whether there may be more at once.
@@ -122,13 +128,14 @@ func (k *Keeper) due(status *wire.VaultPage) (due []work) {
 		queue.DueNs = 0
 	}
 	waited := s.Passed < s.Hurried || s.Passed < s.Queued && ripe(status, status.OldestNs)
+	oneObject := s.QueuedBytes <= wire.ObjectBytes && s.Queued-s.Passed <= wire.MaxObjectRecords
 	copies := k.cut == nil && k.pointDue(status) || k.follows != nil && k.follows.Copying()
 	if copies { // First, so that one upload serves both the queue and the cut.
 		due = append(due, k.copyState(status))
 	}
 	if waited || copies || k.cut != nil {
 		due = append(due, func(ctx context.Context) (bool, error) {
-			if !waited && (k.cut == nil || !hurried && s.QueuedBytes > wire.ObjectBytes) {
+			if !waited && (k.cut == nil || !hurried && !oneObject) {
 				return false, nil
 			}
 			return k.uploadPage(queue)(ctx)
@@ -143,6 +150,7 @@ func (k *Keeper) due(status *wire.VaultPage) (due []work) {
 	if s.Audit != nil {
 		due = append(due, func(ctx context.Context) (bool, error) { return true, k.audit(ctx, s) })
 	}
+	due = append(due, k.dueInTurn(status)...)
 	if status.Deletable {
 		due = append(due, k.delete)
 	}

@@ -34,6 +34,7 @@ type rig struct {
 	content map[wire.Hash][]byte
 	lost    map[wire.Hash]bool
 	files   uint64
+	full    bool // The servers store nothing.
 	// meanwhile, if set, comes before each of the keeper's commands.
 	meanwhile func(*wire.VaultCommand)
 }
@@ -81,11 +82,21 @@ func (r *rig) GetBlock(ctx context.Context, folder uint64, hash wire.Hash) (bloc
 	if !r.lost[hash] {
 		return blockclient.Block{Hash: hash, Data: r.content[hash]}, nil
 	}
-	block, err := r.Recall(ctx, wire.BlockKey{Folder: folder, Hash: hash}, func(pack.Block) {})
+	block, err := r.Recall(ctx, &wire.RecallRequest{Key: wire.BlockKey{Folder: folder, Hash: hash}.Append(nil)}, func(pack.Block) {})
 	if errors.Is(err, ErrNoCopy) {
 		err = blockclient.ErrNotFound
 	}
 	return blockclient.Block{Hash: hash, Data: block.Data}, err
+}
+
+func (r *rig) Put(_ context.Context, _, _ uint64, blocks ...blockclient.Block) error {
+	for _, block := range blocks {
+		if r.full {
+			return blockclient.ErrInReserve
+		}
+		delete(r.lost, wire.Sum(block.Data))
+	}
+	return nil
 }
 
 func (r *rig) status() *wire.VaultPage {
@@ -150,7 +161,7 @@ func (r *rig) names() (names []string) {
 func (r *rig) unrecallable(revisions []*wire.Revision) (hashes []wire.Hash) {
 	for _, revision := range revisions {
 		hash := revision.Content.BlockHash(0)
-		if block, err := r.Recall(r.t.Context(), wire.BlockKey{Folder: folderID, Hash: hash}, func(pack.Block) {}); err != nil {
+		if block, err := r.Recall(r.t.Context(), &wire.RecallRequest{Key: wire.BlockKey{Folder: folderID, Hash: hash}.Append(nil)}, func(pack.Block) {}); err != nil {
 			require.ErrorIs(r.t, err, ErrNoCopy)
 			hashes = append(hashes, hash)
 		} else {

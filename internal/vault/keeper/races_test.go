@@ -128,7 +128,7 @@ func TestARecallFollowsABlockThatMoves(t *testing.T) {
 		r.drop(saved[1:])
 		r.dropPoints()
 	})
-	_, err := r.Recall(t.Context(), wire.BlockKey{Folder: folderID, Hash: saved[0].Content.BlockHash(0)}, func(pack.Block) {})
+	_, err := r.Recall(t.Context(), &wire.RecallRequest{Key: wire.BlockKey{Folder: folderID, Hash: saved[0].Content.BlockHash(0)}.Append(nil)}, func(pack.Block) {})
 	require.NoError(t, err)
 }
 

@@ -12,8 +12,10 @@ import (
 // ErrNoCopy means that the vault is known to have no good copy, or that no revision names the block.
 var ErrNoCopy = errors.New("the vault has no good copy")
 
-// Recall reads a block from the vault, checks it, and gives it to store. Any failure but ErrNoCopy may pass.
-func (c Config) Recall(ctx context.Context, key wire.BlockKey, store func(pack.Block)) (pack.Block, error) {
+// Recall reads a block from the vault, checks it, and gives it to store if the request wants a copy.
+// One that the servers can do without is spare, and has no stamp. Any failure but ErrNoCopy may pass.
+func (c Config) Recall(ctx context.Context, request *wire.RecallRequest, store func(pack.Block)) (pack.Block, error) {
+	key := wire.ReadKey(request.Key)
 	shard := wire.ShardOf(key.Folder)
 	locate := func() (*wire.VaultPage, error) {
 		return c.ask(ctx, &wire.VaultQuery{Shard: shard, Kind: wire.VaultQuery_LOCATE, Keys: key.Append(nil)})
@@ -46,11 +48,20 @@ func (c Config) Recall(ctx context.Context, key wire.BlockKey, store func(pack.B
 		return pack.Block{}, err
 	}
 	recalled := pack.Block{Key: key, Stamp: at.Epoch, Data: block.Data, Compressed: block.Compressed}
+	if isShed(at) && request.Purpose == wire.RecallRequest_PASS {
+		return recalled, nil
+	} else if isShed(at) && request.Purpose == wire.RecallRequest_READ {
+		recalled.Stamp, recalled.Spare = 0, true
+	}
 	store(recalled)
 	if at, err = locate(); err != nil || !at.Retained { // A purge's erasure may have come just before the copy.
 		_, err = c.Shards.ChangeVault(ctx, &wire.VaultCommand{Shard: shard, EraseAgain: key.Folder})
 	}
 	return recalled, err
+}
+
+func isShed(at *wire.VaultPage) bool {
+	return at.State.LocalFor() != 0 && len(at.Objects) > 0 && at.Objects[0].Cold && !at.Objects[0].Damaged
 }
 
 func (c Config) reportDamage(ctx context.Context, shard uint32, id *wire.ObjectID) error {

@@ -2,6 +2,7 @@ package keeper
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"io/fs"
@@ -122,7 +123,7 @@ func (s *Service) keep(ctx context.Context, k *Keeper) {
 		if ctx.Err() != nil {
 			return
 		}
-		switch s.note(k.Shard, err); {
+		switch s.note(k.Shard, cmp.Or(err, k.Trouble)); {
 		case errors.Is(err, ErrFenced):
 			clock.Sleep(ctx, rand.N(fencedRest))
 		case err != nil:

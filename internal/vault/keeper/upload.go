@@ -3,11 +3,11 @@ package keeper
 import (
 	"context"
 	"errors"
+	"maps"
 	"slices"
 	"sync/atomic"
 
 	"vouch/internal/blocks/blockclient"
-	"vouch/internal/vault"
 	"vouch/internal/wire"
 )
 
@@ -47,7 +47,7 @@ func (k *Keeper) uploadPage(q *wire.VaultQuery) work {
 		} else if page.Dropped { // It may have such a block, which will never be uploaded.
 			k.cut = nil
 		}
-		return k.upload(ctx, page.Blocks, page.Pass)
+		return k.upload(ctx, page, page.Pass, nil)
 	}
 }
 
@@ -57,36 +57,38 @@ func (k *Keeper) empty(ctx context.Context) (bool, error) {
 	if err != nil {
 		return false, err
 	}
-	pass, keys := &wire.VaultPass{}, []byte(nil)
-	for _, o := range page.Objects {
-		records, err := k.Vault.Records(ctx, k.Shard, o.Id, o.Size)
-		if errors.Is(err, vault.ErrDamaged) {
-			err = k.reportDamage(ctx, k.Shard, o.Id)
-		}
-		if err != nil {
-			return false, err
-		}
-		pass.Emptied, keys = append(pass.Emptied, o.Id), append(keys, records.GetKeys()...)
+	pass, keys, atHand := &wire.VaultPass{}, []byte(nil), blocksByKey{}
+	opened, err := k.openAll(ctx, page.Objects, (*wire.VaultObject).GetCold)
+	if err != nil {
+		return false, err
+	}
+	for i, o := range opened {
+		pass.Emptied, keys = append(pass.Emptied, page.Objects[i].Id), append(keys, wire.JoinKeys(o.keys)...)
+		maps.Copy(atHand, o.blocks)
 	}
 	if page, err = k.query(ctx, &wire.VaultQuery{Kind: wire.VaultQuery_KEYS, Keys: keys}); err != nil {
 		return false, err
 	}
-	return k.upload(ctx, page.Blocks, pass)
+	return k.upload(ctx, page, pass, atHand)
 }
 
 // upload shelves what it has stored even if the rest fails, so that a store which often fails still fills.
-func (k *Keeper) upload(ctx context.Context, blocks *wire.VaultBlocks, pass *wire.VaultPass) (advanced bool, _ error) {
-	objects, first := deal(blocks), k.objects
+// What is to be cold at once is read back first.
+func (k *Keeper) upload(ctx context.Context, page *wire.VaultPage, pass *wire.VaultPass, atHand blocksByKey) (advanced bool, _ error) {
+	objects, first := deal(page.Blocks), k.objects
 	k.objects += uint64(len(objects))
 	uploads, unread := make([]*wire.VaultUpload, len(objects)), make([]*wire.VaultBlocks, len(objects))
 	var unanswered atomic.Int32
 	failure := each(k.Slots, len(objects), func(i int) (err error) {
 		var keys []wire.BlockKey
 		var read []*wire.Block
-		if keys, read, unread[i] = k.read(ctx, objects[i], &unanswered); len(keys) == 0 {
+		if keys, read, unread[i] = k.read(ctx, objects[i], atHand, &unanswered); len(keys) == 0 {
 			return ctx.Err()
 		}
 		upload, err := k.Vault.PutBlocks(ctx, k.Shard, &wire.ObjectID{Term: k.term, Number: first + uint64(i)}, keys, read)
+		if err == nil && page.Cold {
+			err = k.Vault.Read(ctx, k.Shard, upload.Id, upload.Size, func(wire.BlockKey, []byte) {})
+		}
 		if err == nil {
 			uploads[i] = upload
 		}
@@ -121,14 +123,17 @@ func (k *Keeper) upload(ctx context.Context, blocks *wire.VaultBlocks, pass *wir
 	return len(uploads) > 0 || len(objects) == 0, errors.Join(failure, k.tell(ctx, command))
 }
 
-func (k *Keeper) read(ctx context.Context, wanted *wire.VaultBlocks, unanswered *atomic.Int32) (keys []wire.BlockKey, read []*wire.Block, unread *wire.VaultBlocks) {
+func (k *Keeper) read(ctx context.Context, wanted *wire.VaultBlocks, atHand blocksByKey, unanswered *atomic.Int32) (keys []wire.BlockKey, read []*wire.Block, unread *wire.VaultBlocks) {
 	var slots chan struct{}
 	if k.Slots != nil {
 		slots = make(chan struct{}, readsAtOnce)
 	}
 	found := make([]*wire.Block, wanted.Len())
 	_ = each(slots, len(found), func(i int) error { // The rest are unread.
-		if unanswered.Load() >= mostUnanswered {
+		if block, is := atHand[wanted.Key(i)]; is {
+			found[i] = block.Encode()
+			return nil
+		} else if unanswered.Load() >= mostUnanswered {
 			return blockclient.ErrUnavailable
 		}
 		switch block, err := k.Blocks.GetBlock(ctx, wanted.Key(i).Folder, wanted.Key(i).Hash); {
