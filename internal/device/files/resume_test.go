@@ -196,3 +196,27 @@ func TestEqualBlocksComeOnce(t *testing.T) {
 		require.True(t, plate+plate+"3" == reader.read("shot3"))
 	})
 }
+
+func TestEqualSmallFilesTravelOnce(t *testing.T) {
+	inBubble(t, func(t *testing.T, s *servers) {
+		const files, size = 150, 4 << 10 // More than are fetched at once.
+		writer, reader, away := s.join("writer"), s.join("reader"), s.join("away")
+		away.disconnect()
+		s.terse = true
+		away.beforeFetch = func(wire.Hash) { time.Sleep(time.Second) }
+		texts := noise(1, files*size)
+		for set := range 3 {
+			for i := range files {
+				writer.write(fmt.Sprint(set, "-", i), texts[i*size:][:size])
+			}
+			writer.write(fmt.Sprint(set, "-twin"), texts[len(texts)-size:])
+			settle(writer, reader)
+		}
+		away.connect()
+		settle(writer, away)
+		require.Less(t, writer.sent.Load(), int64(len(texts)*5/4))
+		require.EqualValues(t, len(texts), reader.fetched.Load())
+		require.EqualValues(t, len(texts), away.fetched.Load())
+		requireSame(writer, reader, away)
+	})
+}

@@ -234,7 +234,11 @@ func (r *round) peerSaves(name string, small bool) {
 		data = slices.Clone(r.files[name])
 		copy(data[r.random.IntN(len(data)-8):], r.bytes(3*pageSize/2))
 	}
-	r.tell("a peer saves %s (small edit %t)", name, small)
+	r.peerSavesAs(name, data, fmt.Sprint("small edit ", small))
+}
+
+func (r *round) peerSavesAs(name string, data []byte, how string) {
+	r.tell("a peer saves %s (%s)", name, how)
 	r.check.old[digestOf(data)] = true
 	r.check.became(name, data, true)
 	r.check.unfinished[digestOf(r.files[name])] = true // It may be read until the new one arrives.

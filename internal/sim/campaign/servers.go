@@ -33,6 +33,7 @@ type servers struct {
 	alterNext atomic.Pointer[func(*wire.CommitRequest)]
 	// lastFetches, if set, counts down to one with each fetch. Then no more are answered.
 	lastFetches atomic.Int32
+	patched     atomic.Int32 // Fetches that were answered with a patch.
 
 	mu      sync.Mutex
 	random  *rand.Rand
@@ -91,6 +92,19 @@ func (s *servers) get(hash wire.Hash) ([]byte, error) {
 	}
 	s.fetched[hash] = true
 	return slices.Clone(s.blocks[hash]), nil
+}
+
+// asSent returns a block as a patch if one was asked for and pays, as a gateway does.
+func (s *servers) asSent(request *wire.GetBlockRequest, data []byte) *wire.Block {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if request.Base != nil {
+		if ranges, changed := blockcodec.Diff(s.blocks[wire.Hash(request.Base)], data); blockcodec.PatchPays(changed, len(data)) {
+			s.patched.Add(1)
+			return blockcodec.EncodePatch(wire.Hash(request.Hash), data, wire.Hash(request.Base), ranges)
+		}
+	}
+	return &wire.Block{Hash: request.Hash, Data: data}
 }
 
 func (s *servers) answersFetch() bool {

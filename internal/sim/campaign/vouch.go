@@ -97,7 +97,7 @@ func (c *vouchClient) Block(_ context.Context, request *wire.GetBlockRequest) (*
 	if err != nil {
 		return nil, notFound(err)
 	}
-	return &wire.Block{Hash: request.Hash, Data: data}, nil
+	return c.servers.asSent(request, data), nil
 }
 
 func (c *vouchClient) Heads(_ context.Context, request *wire.HeadsRequest) (*wire.HeadsReply, error) {

@@ -1,7 +1,6 @@
 package content
 
 import (
-	"context"
 	"sync"
 
 	"vouch/internal/wire"
@@ -28,26 +27,6 @@ func (a *arrivals) add(block int, hash wire.Hash, size int) {
 		a.keys = append(a.keys, key)
 		a.draft.v.store.arrived.Store(key, arrival{a, block, size})
 	}
-}
-
-// takeTurn waits while another download gets the same large block, which has then arrived.
-func (a *arrivals) takeTurn(ctx context.Context, hash wire.Hash, size int) (end func()) {
-	key, all := wire.BlockKey{Folder: a.folder, Hash: hash}, &a.draft.v.store.arriving
-	for size > wire.MaxSmallBytes && ctx.Value(NoFetchKey{}) == nil && ctx.Err() == nil {
-		mine := make(chan struct{})
-		other, isTaken := all.LoadOrStore(key, mine)
-		if !isTaken {
-			return func() {
-				all.Delete(key)
-				close(mine)
-			}
-		}
-		select {
-		case <-other.(chan struct{}):
-		case <-ctx.Done():
-		}
-	}
-	return func() {}
 }
 
 // end comes before the draft's.

@@ -141,7 +141,6 @@ func (st *Stage) Finish(ctx context.Context, name Name, want *wire.Content, base
 		if dl.isInherited(block) || st.has(block, wanted) {
 			return nil
 		}
-		defer st.arrivals.takeTurn(ctx, wanted.hash, wanted.size)()
 		st.note(block, staged{})
 		err := dl.block(ctx, block)
 		if err == nil {

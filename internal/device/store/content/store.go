@@ -27,14 +27,14 @@ const (
 //
 // Locks are taken in this order: a version's applyMu, its mu, its base's, a body's mu, the store's.
 type Store struct {
-	cfg               Config
-	files             disk.FS // For those that stay open while a version does.
-	journal           *record.Journal
-	sums              *lru.Cache[wire.Hash, record.Sums]
-	repairs           singleflight.Group
-	hashers           chan struct{}
-	spool             spool
-	arrived, arriving sync.Map // By wire.BlockKey: an arrival, and what is closed at the end of a turn.
+	cfg     Config
+	files   disk.FS // For those that stay open while a version does.
+	journal *record.Journal
+	sums    *lru.Cache[wire.Hash, record.Sums]
+	repairs singleflight.Group
+	hashers chan struct{}
+	spool   spool
+	arrived sync.Map // An arrival, by wire.BlockKey.
 
 	ctx        context.Context
 	cancel     context.CancelFunc

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -37,6 +38,7 @@ type Sender struct {
 	up       meter
 	slots    *slots
 	sending  claims
+	repeats  repeats
 	uploaded atomic.Int64
 	problems problems
 	offered  outbox.Signal // Raised with each upload.
@@ -104,14 +106,16 @@ func (s *Sender) commit(ctx context.Context, request *wire.CommitRequest) (*wire
 		Folder: request.Folder, Ops: request.Ops, Inherited: request.Inherited, Uploaded: request.Uploaded,
 		Restored: request.Restored, Series: request.Series, Number: request.Number, Ticket: request.Ticket, Cursor: request.Cursor,
 	}
-	for _, block := range request.Blocks {
+	blocks, repeated := s.repeats.without(request)
+	outgoing.Inherited = append(slices.Clip(outgoing.Inherited), repeated...)
+	for _, block := range blocks {
 		outgoing.Blocks = append(outgoing.Blocks, compressed(block))
 	}
 	if err := s.up.pass(ctx, wire.DataBytes(outgoing.Blocks...), true); err != nil {
 		return nil, err
 	}
 	reply, err := s.gateway.SendCommit(ctx, outgoing)
-	if rpc.CodeOf(err) != rpc.Corrupt || len(request.Blocks) == 0 {
+	if s.repeats.note(request, reply); rpc.CodeOf(err) != rpc.Corrupt || len(request.Blocks) == 0 {
 		return reply, err
 	}
 	// One bad patch must not hold up a folder for good. An upload checks each block whole, and finds out which it is.

@@ -22,6 +22,7 @@ func (s *Supply) openWhole(e tree.File) *content.Version {
 
 // FindDonors opens those of an entry's download.
 func (s *Supply) FindDonors(e tree.File, from *Sources) {
+	from.equals = &s.equals
 	add := func(holder tree.File) {
 		if donor := s.openWhole(holder); donor != nil {
 			from.Donors = append(from.Donors, donor)

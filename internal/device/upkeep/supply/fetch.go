@@ -7,6 +7,7 @@ import (
 
 	"vouch/internal/device/rules/entry"
 	"vouch/internal/device/rules/fetch"
+	"vouch/internal/device/rules/lately"
 	"vouch/internal/device/store/content"
 	"vouch/internal/wire"
 )
@@ -29,6 +30,8 @@ type Sources struct {
 	large   *large           // Nil for a download of one block, or from an update.
 	stages  []*content.Stage // They have some of its blocks, but cannot become it.
 	shifted fetch.Shifted
+	equals  *equals   // Nil unless its file lacks the bytes: in a repair, an equal file may be the damaged one.
+	fetches []*shared // Under the lock of equals.
 }
 
 type sourcesKey struct{}
@@ -46,6 +49,9 @@ func (from *Sources) TakeInline(inline fetch.Inline, have *wire.Content) (all bo
 
 // Close closes the base and the donors.
 func (from *Sources) Close() {
+	if from.equals != nil {
+		from.equals.end(from.fetches...)
+	}
 	for _, version := range append(from.Donors, from.Base) {
 		if version != nil {
 			version.Close()
@@ -54,32 +60,36 @@ func (from *Sources) Close() {
 }
 
 // Fetch gets a block for the content store, with the core unlocked.
-func (s *Supply) Fetch(ctx context.Context, name content.Name, hash wire.Hash, size int) (data []byte, _ error) {
+func (s *Supply) Fetch(ctx context.Context, name content.Name, hash wire.Hash, size int) ([]byte, error) {
 	if s.isRebuilding(name.Folder) {
 		if data, err := s.fetchInRebuild(ctx, name, hash, size); data != nil || err != nil {
 			return data, err
 		}
 	}
-	request := &wire.GetBlockRequest{Folder: name.Folder, Hash: hash[:], Size: uint32(size)}
+	key := wire.BlockKey{Folder: name.Folder, Hash: hash}
 	from, downloading := ctx.Value(sourcesKey{}).(*Sources)
-	if downloading {
-		if err := from.large.mayGoOn(); err != nil {
-			return nil, err
-		} else if data := s.fromThisDisk(from, wire.BlockKey{Folder: name.Folder, Hash: hash}, size); data != nil {
-			return data, nil
-		}
+	if !downloading {
+		return s.fetch(ctx, nil, key, size)
+	} else if err := from.large.mayGoOn(); err != nil {
+		return nil, err
 	}
+	return s.fetchOnce(ctx, from, key, size)
+}
+
+// fetch asks the servers for a download, or with no sources for a program.
+func (s *Supply) fetch(ctx context.Context, from *Sources, key wire.BlockKey, size int) (data []byte, _ error) {
 	if !mayFetch(ctx) {
 		return nil, content.ErrNoFetch
 	}
+	hash, request := key.Hash, &wire.GetBlockRequest{Folder: key.Folder, Hash: key.Hash[:], Size: uint32(size)}
 	readBase := func(base wire.Hash) []byte {
 		data, _ := s.readBlock(from.Base, base)
 		return data
 	}
-	if downloading {
+	if from != nil {
 		defer func() { from.Fetched.Add(int64(len(data))) }()
 		if servers, givesParts := s.remote.(fetch.Parts); givesParts {
-			if data := from.shifted.Block(ctx, servers, name.Folder, from.Have, from.Want, hash, readBase); data != nil {
+			if data := from.shifted.Block(ctx, servers, key.Folder, from.Have, from.Want, hash, readBase); data != nil {
 				return data, nil
 			}
 		}
@@ -106,6 +116,9 @@ func (s *Supply) fromThisDisk(from *Sources, key wire.BlockKey, size int) []byte
 		if data, ok := s.readBlock(donor, key.Hash); ok {
 			return data
 		}
+	}
+	if from.equals != nil && lately.IsWorth(size) {
+		return s.fromSmallFile(key)
 	}
 	return nil
 }

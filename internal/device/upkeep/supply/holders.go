@@ -32,7 +32,9 @@ func (s *Supply) Changed(change tree.Change) {
 	e := change.After
 	s.reviewLarge(e)
 	before, after := change.Before.LastWhole().GetContent(), e.LastWhole().GetContent()
-	if max(before.GetSize(), after.GetSize()) <= wire.MaxSmallBytes || entry.SameContent(before, after) {
+	if entry.SameContent(before, after) {
+		return
+	} else if s.equals.noteSmall(e, after); max(before.GetSize(), after.GetSize()) <= wire.MaxSmallBytes {
 		return
 	}
 	for _, block := range entry.ChangedBlocks(after, before) {

@@ -55,6 +55,7 @@ type Supply struct {
 	replaced   []*content.Version              // Content that a download may still want.
 	lastLent   atomic.Pointer[quarantine.Item] // Its other blocks are probably wanted next.
 	downloads  downloads
+	equals     equals
 	prefetches fetch.Prefetcher[*content.Stage]
 }
 
@@ -67,5 +68,8 @@ type Local struct {
 
 // New takes the table that says which file has each large block.
 func New(core Core, remote Remote, state disk.FS, holders tree.Table) *Supply {
-	return &Supply{Search: fetch.NewRationer(remote), core: core, remote: remote, disk: state, holders: holders, downloads: downloads{late: map[fileID]*late{}}}
+	return &Supply{
+		Search: fetch.NewRationer(remote), core: core, remote: remote, disk: state, holders: holders,
+		downloads: downloads{late: map[fileID]*late{}}, equals: equals{fetches: map[wire.BlockKey]*shared{}},
+	}
 }
