@@ -14,9 +14,9 @@ have given a crossing duplicates, and a pass for each depth rescans the folder. 
 
 Sending more devices to snapshots exposed another long hold: every deletion and move waits for a snapshot's end, and all were then made at once. They now go a chunk at a time, while that folder's lookups wait.
 
+Large folders are now joined by [names on demand](names-on-demand.md).
+
 ## Left
 
-- The first open still waits for the whole list, about 6 s for 100,000 files, and the index takes 0.3 GiB for each million. Five million files in 5 s and 500 MiB need names to be listed on demand.
-  Answering early is not only a lookup: ignore rules, locks and the order of markers all assume the whole list.
 - A tree that replaces another under the same name waits for the old one to go, and is then placed at once.
 - Each tidying still visits all of a file's queued saves, every few seconds.

@@ -42,3 +42,11 @@ Fewer merges need more layers, and each is a request for every cold read and 36 
 - **Proving that a block is on no server asks them all,** and a layered block is always on none. Two denials now send the question to the shard. A whole block still needs no shard.
 - **A wrong guess:** that a whole base is always the better one. A copy that is sent inline leaves whole copies for an hour, and the next edit then retained a second base.
 - **A wrong guess:** that parts could ask the shard after the block servers. With one of those silent, that took 10 s.
+
+## Left
+
+- An insertion or a removal shifts the bytes after it, so its blocks are stored whole.
+- A part of a layered block costs its gateway a read of all of it.
+- Dropping history leaves overwritten bytes in a base that a current block rests on.
+- Collection's simulation makes no layered blocks. Their races with it are staged in the gateway's tests instead.
+- `backups verify` names no file for a damaged layer.

@@ -38,3 +38,10 @@ That run found nothing else, but most of those tests join an empty folder. `Test
 In 500 seeds it found one fault: a directory that was deleted while it was being asked about gave `EIO`, and not `ENOENT`.
 
 **A wrong guess:** that listed files could be downloaded as ever. Listing 22,000 names to open one then fetched 22,000 files.
+
+## Left
+
+- A returning device reads every revision that it missed, if only to drop it, unless that is over twice the folder.
+- A lost index, or servers that have gone back, cost the whole list and its memory. So does a `find` over the folder: no name is forgotten again.
+- A listing waits for all of its directory, since the device lists in another order than the servers.
+- `vouch watch` that begins offline misses changes in directories that it has yet to list.

@@ -44,7 +44,4 @@ Repeated runs found an older waste too: a reader that found a block absent just 
 120 frames of 256 KiB, 60 ms away, came at 169 and 174 a second, against 15 before and 130 for `vouch pin`. The window grows as 2, 8, 18, 32, 50 and 64 names.
 Listing the directory to find the next name would cost its size. Names are counted instead, so a gap is simply not found. A program that reads only headers starts nothing.
 
-## Left
-
-- The 301 appends to a log still store 1.8 GiB. [The design](block-server-cost.md#small-changes-to-large-blocks-a-design-not-built) changes what a revision retains, which collection, backups, `fsck`, purges and quotas all read.
-  A splice is the patch that it needs, and a gateway can now join one, so older devices would not have to learn it.
+What appends store is in [layers](layers.md).

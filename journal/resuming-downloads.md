@@ -59,7 +59,26 @@ Round trips for each file, in the worst of 30 random trees of 1,500 files:
 
 `statfs` adds what would make way. Pins are inherited, so no counter can follow them: a walk counts what would not, only when asked, after a change, and if the stored bytes are a sixteenth of the free.
 
+## Equal small files
+
+Each copy of a file of up to 256 KiB travelled, both ways, since only large blocks are listed in the index.
+
+| Option | Verdict |
+|---|---|
+| List small blocks in the index too | Not built. A seventh more memory for every file, for good, and a row for each arrival |
+| Keep the bytes of recent blocks | Not built. It covers only a tree that fits the cache |
+| **Remember which file has each, by the start of its hash, until ten quiet minutes have passed** | Chosen. Copies come in bursts, and an idle client keeps nothing |
+
+Going up, only a new file is left out of its commit. An edit always brings its bytes, since the brake looks at those. Downloads that want a block at the same time share one fetch, whatever its size.
+That replaced the content store's turns, and is listed until the block is on the disk: ended any sooner, it left a gap in which the next download fetched it again.
+Three sets of 150 files of 4 KiB cost 1.25 times one set going up, with their ops, and exactly one set coming down.
+
+## The fault campaign
+
+Its servers answered every fetch with a whole block, so no fetched patch had met a fault. They now answer as a gateway does. A power cut or a failing disk at each of
+about 60 operations of a resumed or a patched download, with and without an outage before, broke no promise.
+
 ## Left
 
 - Blocks in flight are lost, up to eight. A link that never carries one whole still gets nothing.
-- Equal files of up to 256 KiB each travel.
+- A copy of a small file travels again after a restart or ten quiet minutes, if it is under 1 KiB, or, going up, if a colleague made the original.

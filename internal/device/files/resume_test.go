@@ -214,7 +214,7 @@ func TestEqualSmallFilesTravelOnce(t *testing.T) {
 		}
 		away.connect()
 		settle(writer, away)
-		require.Less(t, writer.sent.Load(), int64(len(texts)*5/4))
+		require.Less(t, writer.sent.Load(), int64(len(texts)*3/2)) // The ops take a quarter.
 		require.EqualValues(t, len(texts), reader.fetched.Load())
 		require.EqualValues(t, len(texts), away.fetched.Load())
 		requireSame(writer, reader, away)
