@@ -33,8 +33,9 @@ but there is one way to fill a directory, and pins need it anyway.
 | Watchers, the kernel, directories' times | A listed file is no news |
 | A rebuild, and a restore of the servers | They take the whole list, since any file may be evidence |
 | Telling this device's work from that of an earlier holder of its name | **Found by running all the core's tests with every member sparse:** only a snapshot was expected to bring old revisions. A replacement laptop sent a stolen one's damage again after a restore |
+| Judging a snapshot against what the device knows | **Found by reading, after this had landed:** a file that it had never asked about counted as a contradiction once its position had expired, and as a lost deletion after a restore. Both were false alarms |
 
-That run found nothing else, but most of those tests join an empty folder. `TestEveryAnswerOfASparseFolderIsOfARecentMoment` checks each answer against the author's moments.
+That run found only its one, since most of those tests join an empty folder. `TestEveryAnswerOfASparseFolderIsOfARecentMoment` checks each answer against the author's moments.
 In 500 seeds it found one fault: a directory that was deleted while it was being asked about gave `EIO`, and not `ENOENT`.
 
 **A wrong guess:** that listed files could be downloaded as ever. Listing 22,000 names to open one then fetched 22,000 files.

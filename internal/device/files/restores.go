@@ -20,7 +20,7 @@ func (c *Core) newRestores() *losthistory.Keeper {
 	return losthistory.New(losthistory.Config{
 		Core: forRestores{view{c}}, Remote: c.cfg.Remote, Index: c.index, Store: c.store,
 		Tables: losthistory.Tables{Work: tree.Table(workTable), Abandoned: tree.Table(abandonedTable), Gap: tree.Table(gapTable), Restore: tree.Table(restoreTable)},
-		Device: c.cfg.Device, EnrolledNs: c.cfg.EnrolledNs, Clock: c.cfg.Clock, Contact: c.cfg.Contact, IsListing: c.listing.IsQuiet, Progress: c.rebuilder.NoteProgress,
+		Device: c.cfg.Device, EnrolledNs: c.cfg.EnrolledNs, Clock: c.cfg.Clock, Contact: c.cfg.Contact, Listing: c.listing, Progress: c.rebuilder.NoteProgress,
 	})
 }
 

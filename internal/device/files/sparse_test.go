@@ -270,6 +270,19 @@ func TestASparseFolderOutlastsWhatNeedsASnapshot(t *testing.T) {
 			b.wait()
 			require.Less(s.t, len(b.plainTree()), 40)
 		},
+		"expired history": func(s *servers, a, b *member) {
+			b.disconnect()
+			a.write("shots/1/new", "new")
+			a.write("shots/1/1", "newer")
+			a.write("shots/7/7", "newer")
+			a.write("shots/9/9", "the device's position was at the one before")
+			a.wait()
+			s.ageHistory()
+			b.connect()
+			b.wait()
+			require.Empty(s.t, b.Incidents())
+			require.Less(s.t, len(b.plainTree()), 40)
+		},
 		"lost index": func(_ *servers, _, b *member) {
 			b.loseIndex()
 			b.comeBack()
@@ -291,6 +304,7 @@ func TestASparseFolderOutlastsWhatNeedsASnapshot(t *testing.T) {
 			restore()
 			connectInTurn(b, a)
 			require.Equal(s.t, "since the backup", a.read("shots/7/7"))
+			require.Empty(s.t, b.problemPaths())
 		},
 	} {
 		t.Run(name, func(t *testing.T) {

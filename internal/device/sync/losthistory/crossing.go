@@ -63,6 +63,9 @@ func (k *Keeper) Cross(f *tree.Folder, first *wire.SnapshotReply, eachPage func(
 	}
 	return c, eachPage(func(page *wire.SnapshotReply) error {
 		tree.InChunks(k.core, page.Revisions, func(revision *wire.Revision) {
+			if k.isUnasked(f, revision) {
+				return
+			}
 			newest := string(c.known(revision.File).GetId())
 			if c.Diverged = c.Diverged || safe.Contradicts(positionOf(cursor), positionOfRevision(revision), newest); newest == string(revision.Id) {
 				c.shared = max(c.shared, revision.Seq)
@@ -70,6 +73,11 @@ func (k *Keeper) Cross(f *tree.Folder, first *wire.SnapshotReply, eachPage func(
 		})
 		return nil
 	})
+}
+
+// isUnasked reports a revision of a file that the device had no cause to know, so that its not knowing says nothing.
+func (k *Keeper) isUnasked(f *tree.Folder, r *wire.Revision) bool {
+	return k.core.Peek(f.Key(r.File)).GetRemote() == nil && !k.cfg.Listing.IsListed(f.Key(r.Place.GetDirectory()))
 }
 
 // unknownRestore is the number of none, so that a folder's history is in doubt until it has been confirmed.

@@ -63,6 +63,14 @@ type Remote interface {
 	Recommit(ctx context.Context, folder uint64, ops []*wire.Op) ([]*wire.Outcome, error)
 }
 
+// Listing tells what a device knows of a folder whose names come on demand.
+type Listing interface {
+	// IsQuiet reports a file that is being taken from a directory's listing.
+	IsQuiet(tree.Key) bool
+	// IsListed reports a directory whose every name is known.
+	IsListed(directory tree.Key) bool
+}
+
 // Tables are a Keeper's in the index.
 type Tables struct{ Work, Abandoned, Gap, Restore tree.Table }
 
@@ -76,9 +84,9 @@ type Config struct {
 	Device     string
 	EnrolledNs int64 // When it took its name, by the servers' clock.
 	Clock      clock.Clock
-	Contact    func() int64        // When the device was last connected, by the servers' clock.
-	IsListing  func(tree.Key) bool // Reports a file that is being taken from a directory's listing.
-	Progress   func()              // Hears, with the core unlocked, that a snapshot is getting on.
+	Contact    func() int64 // When the device was last connected, by the servers' clock.
+	Listing    Listing
+	Progress   func() // Hears, with the core unlocked, that a snapshot is getting on.
 }
 
 // Keeper is what a device knows of the histories of its folders.

@@ -31,7 +31,7 @@ func (k *Keeper) noteReverted(e tree.File, r *wire.Revision) {
 	var row []byte
 	if f.RolledBack && !r.Deleted && r.Seq < k.partings[f] && !k.core.IsQueued(e.Key) {
 		now := binary.BigEndian.AppendUint64(nil, uint64(k.cfg.Clock().UnixNano()))
-		if !e.Alive() && !k.rewindsOf(e.Key).Deleted && r.Kind != wire.Kind_DIRECTORY {
+		if !e.Alive() && !k.rewindsOf(e.Key).Deleted && r.Kind != wire.Kind_DIRECTORY && !k.isUnasked(f, r) {
 			row = now
 		} else if e.Alive() && !e.Remote.Place.EqualVT(r.Place) {
 			row = slices.Concat(now, []byte(k.core.PathWithin(f, e.Remote.Place)))

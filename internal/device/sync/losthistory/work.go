@@ -42,7 +42,7 @@ func (k *Keeper) rewindsOf(file tree.Key) resend.Work {
 func (k *Keeper) isOwn(e tree.File, revision *wire.Revision) bool {
 	f := e.Folder
 	return revision.Device == k.cfg.Device &&
-		(f.Taking == nil && !k.cfg.IsListing(e.Key) || f.Rebuilding && revision.TimeNs >= k.cfg.EnrolledNs || e.Remote != nil || k.core.IsQueued(e.Key) || k.core.IsQueued(f.Key(revision.ConflictOf)))
+		(f.Taking == nil && !k.cfg.Listing.IsQuiet(e.Key) || f.Rebuilding && revision.TimeNs >= k.cfg.EnrolledNs || e.Remote != nil || k.core.IsQueued(e.Key) || k.core.IsQueued(f.Key(revision.ConflictOf)))
 }
 
 // Learn runs before an entry takes a revision. If that was sent again, and brings back a file that this device
