@@ -7,6 +7,6 @@
 - **Weighed:** holding. A `.pyc` or a tags file is the far more common twin, and no status names it.
 - **Cost:** nothing on a device that has no trace. Otherwise a look at each opened file's flag and mark.
 - **Wrong first try:** going on for an hour after the last hold. A tester (a model) had healthy results marked after the table was accepted or made anew, since an incremental tool reads its old index and so passes the mark on.
-- **Open:** a product does not know which hold it came of, so it counts while any file is held. One that is stale after a discard marks nothing (`TestAnIgnoredProductOfAHeldFileCountsAfterADiscard`), and by reading, an old one counts again during an unrelated hold. Both need the trace's id in the flag.
+- **Open:** a product does not know which hold it came of, so it counts while any file is held. One that is stale after a discard marks nothing (`TestAnIgnoredProductOfAHeldFileCountsAfterADiscard`), and by reading, an old one counts again during an unrelated hold. Both need the trace's id in the flag. Counting every product from before a discard was weighed: a `.pyc` is never made anew, so it would mark results for good.
 - **The fix's own fault,** which another tester (a model) showed: a reader of the held file compiles a module, and the `.pyc` then marks the results of other scripts while the hold lasts. It is marked in `issues/needless-holds`. The fix stays, since the old bug let a half result replace a good one in silence.
 - **Tests:** a route of `TestWhatComesOfAHeldFileIsHeldOrMarkedWhateverComesBetween`, `TestAnIgnoredProductOfAHeldFileMarksOnlyWhatMayBeMadeFromIt`, `issues/ignored-steps`.
