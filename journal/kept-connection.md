@@ -44,7 +44,7 @@ The next client recovers the database as after a kill, and counts the program's 
 - Companions are sealed at the stop. Recovery sealed them anyway, and the ledger then did not know their bytes. Going by size alone could have taken an older save for them.
 - Journals and then databases are synced. Without that, one with `synchronous=off` was held, and left a copy in quarantine at each restart.
 - No lock on bytes passes while any database has stepped aside or has a kept path. Its programs would find another revision's journal.
-- Two writers commit through eight handovers, in four modes, in `TestBusyWritersOfADatabaseLoseNothingInHandovers`. LMDB was not tried.
+- Two writers commit through eight handovers, in four modes, in `TestBusyWritersOfADatabaseLoseNothingInHandovers`. A program with LMDB open still dies of SIGBUS, as before, since recovery empties its lock table.
 
 ## Left
 
