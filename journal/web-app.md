@@ -56,7 +56,15 @@ Those are of the first version. This one, in six runs on a quiet 32-core EPYC:
 |---|---|---|---|---|---|---|
 | 1,128–1,268 | 668–716 | 1,082–1,379 | 288–345 | 33–48 ms | 30–56 ms | 6.1–6.5 s |
 
-So HTTPS gave 49 to 65% of the gateway's speed, against a goal of 80%. `crypto/tls` makes a system call for each 16 KiB, and `quiethttp` has since begun to join those, which has not been timed.
+So HTTPS gave 49 to 65% of the gateway's speed, against a goal of 80%. `crypto/tls` makes a system call for each 16 KiB, so `quiethttp` joins those. On the EPYC again:
+
+| Version | Over HTTPS, MB/s | Of the gateway's speed |
+|---|---|---|
+| Joined records, nine runs | 770–941 | 63 to 68%, and 83% once, when the gateway was slow |
+| Also sending one piece while the next is sealed, three runs. [Taken out](share-host-and-tls-no-gain.patch) | 799–934 | 61 to 67% |
+
+We then guessed that the benchmark's client was the limit. A profile says otherwise: for 2.1 GB, its TLS took 1.2 s of processor, and the front's one sender 2.0 s, of which 0.5 s copied blocks into a buffer.
+A download is now written straight from its blocks. That has been timed only on a loaded machine, where the gateway's own speed varied threefold, so its gain is not known.
 
 The demo's process, with the console, peaked at 204 MB after a 4.6 GB upload, and at 232 MB after its zip.
 A download and an upload of 200 MiB each came through whole while a metadata server, a block server and a gateway were killed.
