@@ -40,7 +40,7 @@ The leader pays a lookup for each changed key. Keeping values would save that, a
 
 `TestTheVaultKeepsEveryRetainedBlockAndNoPurgedOne` runs the real keeper, shard, objects and points under collection's scheduler. It has up to three rival keepers, late and repeated
 requests, purges, dropped history, recalls, lost blocks, an empty mount point and forgetful leaders. A quarter of the seeds each add rollbacks, damaged objects, or restores
-while the old clusters run on. A delete counts as done once it is sent. Points are compared with their groups key for key.
+while the old clusters run on. A delete counts as done once it is sent. Points are compared with their groups key for key. 3,000 seeds pass.
 It has one shard, and its block servers are a map.
 
 `TestRemovingADefenceOfTheVaultBreaksAPromise` takes defences out of the source. It has twelve, and each is noticed within 80 seeds. Seven more need over a hundred, so
@@ -68,6 +68,23 @@ Median of three runs, and the worst. Another cluster was saving on the same mach
 | Blocks of 8 KiB, a second | 8,000; 5,500 | 12,200; 5,500 |
 
 It stores 1.0075 bytes for each byte of the small blocks.
+
+The rest are one run each on such a machine, with `-run TestMeasureNAME -measure 1`.
+
+| `KeepersScaling`, with one core for each block server and all data in memory | 3 servers | 12 | Ratio, against a goal of 3.2 |
+|---|---|---|---|
+| Blocks of 4 MiB, MB/s | 389 | 1,024 | 2.6 |
+| Blocks of 8 KiB, a second | 27,700 | 89,500 | 3.2 |
+
+The miss is not explained. The keepers share nothing but the machine, so the guess is its memory. A shard has one keeper, so servers beyond the number of shards add nothing.
+
+| Name | Result |
+|---|---|
+| `ARestore`, with `-measure 1000000`, all in one shard | From a directory, a device read an evicted file 24 s after the load began. Another such test ran beside it, and both were cut off before the lost saves were counted. The files had come faster than one keeper uploads them: their point took another 103 s, and 123 s on SeaweedFS |
+| `ARestore`, with 20,000 files and 100 saves a second, on a busy machine | The oldest save that was lost was 9 s old, though one block server had died 45 s before the rest |
+| `AThousandDamagedObjects`, on both stores | While the servers had their blocks, all were replaced in 4 and 5 s. When they had not, all 1,000 were named, and no wrong byte was read |
+| `ColdReads`, with 100 ms added to SeaweedFS | One request for each file of 8 KiB, and 131 ms for the slowest. Most had been fetched ahead. 1 GiB at 155 MB/s |
+| `Appends` | 2 MiB of a log takes 386 KB, and 60 appends of 1 KiB add 43 KB |
 
 ## Saves beside the vault
 
