@@ -39,6 +39,11 @@ func WaitAt(ctx context.Context, state string) (stopped []report.Problem, _ erro
 func (d *Device) waitForAll(ctx context.Context, wait func(context.Context) error) error {
 	return d.syncer.Wait(ctx, func(ctx context.Context) error {
 		check := d.syncer.KnownFolders()
+		if d.intake != nil {
+			if err := d.intake.AwaitMended(ctx); err != nil {
+				return err
+			}
+		}
 		if err := wait(ctx); err != nil {
 			return err
 		}

@@ -261,7 +261,11 @@ func TestTheIntakeChangesNoRevisionHoldOrMark(t *testing.T) {
 	var all atomic.Int64
 	count := cmp.Or(*seeds, 30)
 	t.Cleanup(func() { require.Greater(t, all.Load(), int64(15*count), "many files were answered early") })
-	for seed := *firstSeed; seed < *firstSeed+count; seed++ {
+	for i := range count + 1 {
+		seed := *firstSeed + i
+		if i == count {
+			seed = 380 // An early answer's file and the core's own are judged together.
+		}
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()
 			direct, _ := playRuns(t, seed, false)

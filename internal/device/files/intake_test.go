@@ -1,6 +1,8 @@
 package files_test
 
 import (
+	"context"
+	"errors"
 	"io"
 	"maps"
 	"os"
@@ -150,6 +152,9 @@ func TestFilesThatAFullDiskRefusesLateComeOnceItHasRoom(t *testing.T) {
 			require.ErrorIs(t, j.close(open), syscall.ENOSPC)
 			require.ErrorIs(t, j.save(top, "_SUCCESS"), syscall.ENOSPC)
 			require.Len(t, j.intake.Problems(), 1)
+			briefly, cancel := context.WithTimeout(t.Context(), time.Minute)
+			defer cancel()
+			require.Error(t, j.intake.AwaitMended(briefly))
 			require.NoError(t, j.front.Unlink(j.id, top, "first0"))
 			if delete(made, "first0"); restarts {
 				j.closeIntake()
@@ -227,6 +232,20 @@ func TestWhatIsUnpackedFromAHeldArchiveIsHeldThroughAKill(t *testing.T) {
 		time.Sleep(time.Minute)
 		require.Empty(t, s.story())
 		require.Len(t, j.heldNames(), 21)
+	})
+}
+
+func TestAModeThatIsSetAfterTheCloseLeavesWithTheSave(t *testing.T) {
+	inBubble(t, func(t *testing.T, s *servers) {
+		j, top, made := inARun(s)
+		attr, h, err := j.create(top, "last", os.O_WRONLY)
+		require.NoError(t, errors.Join(err, j.front.Write(t.Context(), j.id, h, []byte("text"), 0), j.close(h)))
+		time.Sleep(1100 * time.Microsecond) // The core has just heard those.
+		_, err = j.front.SetAttr(t.Context(), 0, attr.Node, files.Change{Mode: new(os.FileMode(0o600))})
+		require.NoError(t, err)
+		j.end(finished.ExitedWith(0))
+		time.Sleep(time.Second)
+		require.Len(t, s.revisions(), len(made)+1)
 	})
 }
 

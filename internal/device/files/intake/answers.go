@@ -359,7 +359,7 @@ func (in *Intake) SetAttr(ctx context.Context, p vfs.Process, node vfs.Node, cha
 func (in *Intake) change(attr *vfs.Attr, by *writer, change vfs.Change) bool {
 	c, next := &call{frame: frame{header: header{Kind: changed, Node: attr.Node, Inode: attr.Inode}}}, *attr
 	if f := in.files[attr.Node]; f != nil {
-		c.text = []byte(f.path)
+		c.text, c.cast = []byte(f.path), f.by.cast // Its save must not be judged first.
 	} else {
 		c.text = []byte(in.directories[attr.Node].Path)
 	}

@@ -2,6 +2,7 @@ package intake
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"maps"
@@ -132,6 +133,16 @@ func (in *Intake) readRefused() error {
 	m := &in.mending
 	m.remains = cmp.Or(remainsOf(data, in.cfg.Boot), &remains{})
 	maps.DeleteFunc(m.remains.things, func(node vfs.Node, _ *thing) bool { return !m.refused[node] })
+	return nil
+}
+
+// AwaitMended returns once the core has every file that was answered for.
+func (in *Intake) AwaitMended(ctx context.Context) error {
+	for in.mend() != nil {
+		if !clock.Sleep(ctx, retryDelay) {
+			return ctx.Err()
+		}
+	}
 	return nil
 }
 
