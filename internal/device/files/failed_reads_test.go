@@ -84,7 +84,7 @@ func TestWhatAProgramSavesWithoutAFileThatItCouldNotReadIsHeld(t *testing.T) {
 			a.wait()
 			p.open("frame", os.O_WRONLY|os.O_CREATE).write("new").close()
 		}, "held"},
-		"as a patch": {func(_, p *member) { p.open("frame", os.O_WRONLY).write("n").close() }, "held"},
+		"as a patch": {func(_, p *member) { p.open("frame", os.O_WRONLY).write("n").close() }, "doubted"},
 		"by rename":  {func(_, p *member) { byRename(p) }, "held"},
 		"by a later rename of another program": {func(a, p *member) {
 			p.open("frame.tmp", os.O_WRONLY|os.O_CREATE).write("new").sync().close()

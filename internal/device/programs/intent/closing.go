@@ -263,6 +263,7 @@ func (j *Judge) judgeSource(h *Handle) finished.Verdict {
 			return held.Derived
 		}
 		n.Draft().isUnheld = true
+	case h.harm == seen.Patch && j.savedSize(n) > 0: // An edit in place is only marked for what its program lacks.
 	case j.lacksInput(h) && j.isShared(n) && !j.awaitsItsName(j.entryOf(n)): // Any other is marked, and held by its rename.
 		return held.WithoutInput
 	}
