@@ -60,6 +60,8 @@ func Check(block *wire.Block) error {
 		return fmt.Errorf("%w: a hash must be %d bytes", ErrCorrupt, wire.HashSize)
 	case len(block.Data) > wire.BlockSize, block.Patch.GetSize() > wire.BlockSize:
 		return fmt.Errorf("%w %x: over the limit of %d bytes", ErrCorrupt, block.Hash, wire.BlockSize)
+	case len(block.Proof) > 0:
+		return fmt.Errorf("%w %x: it is only a part", ErrCorrupt, block.Hash)
 	}
 	return nil
 }

@@ -41,29 +41,42 @@ type span struct{ first, end int }
 
 func (s span) touches(other span) bool { return s.first < other.end && other.first < s.end }
 
-// node joins a span's two sides. known gives the hash of each leaf, and of any larger span that is not to be entered.
-func (s span) node(known func(span) ([8]uint32, bool)) guts.Node {
+func (s span) sides() (left, right span) {
 	middle := s.first + 1<<(bits.Len(uint(s.end-s.first-1))-1)
-	return guts.ParentNode(span{s.first, middle}.hash(known), span{middle, s.end}.hash(known), &guts.IV, 0)
+	return span{s.first, middle}, span{middle, s.end}
 }
 
-func (s span) hash(known func(span) ([8]uint32, bool)) [8]uint32 {
-	if hash, isKnown := known(s); isKnown {
-		return hash
+// place is where subtrees has it.
+func (s span) place() int {
+	if s.end-s.first == 1 {
+		return 2 * s.first
 	}
-	return guts.ChainingValue(s.node(known))
+	left, _ := s.sides()
+	return 2*left.end - 1
 }
 
-func (t Tree) leaf(s span) ([8]uint32, bool) { return t[s.first], s.end-s.first == 1 }
+// subtrees has the hash of each in a block, from left to right.
+type subtrees [][8]uint32
 
-func rootOf(top guts.Node) wire.Hash {
-	top.Flags |= guts.FlagRoot
+func (t subtrees) top() span { return span{0, (len(t) + 1) / 2} }
+
+func (t Tree) grow() (all subtrees, root wire.Hash) {
+	all = make(subtrees, 2*len(t)-1)
+	root, _ = climb(all.top(), all.top(), t, nil, func(s span, hash [8]uint32) { all[s.place()] = hash })
+	return all, root
+}
+
+func rootOf(left, right [8]uint32) wire.Hash {
+	top := guts.ParentNode(left, right, &guts.IV, guts.FlagRoot)
 	output := guts.WordsToBytes(guts.CompressNode(top))
 	return wire.Hash(output[:])
 }
 
 // Sum is wire.Sum of the block.
-func (t Tree) Sum() wire.Hash { return rootOf(span{0, len(t)}.node(t.leaf)) }
+func (t Tree) Sum() wire.Hash {
+	_, root := t.grow()
+	return root
+}
 
 // Around returns the smallest part that has some bytes of a block.
 func Around(offset, length, size int) (start, end int) {
@@ -84,15 +97,20 @@ func spanOf(r *wire.PartRequest) span {
 }
 
 // Prove returns the proof of a part.
-func (t Tree) Prove(r *wire.PartRequest) (proof []byte) {
-	span{0, len(t)}.node(func(s span) ([8]uint32, bool) {
-		if s.touches(spanOf(r)) {
-			return t.leaf(s)
+func (t Tree) Prove(r *wire.PartRequest) []byte {
+	all, _ := t.grow()
+	return all.prove(nil, all.top(), spanOf(r))
+}
+
+func (t subtrees) prove(proof []byte, s, asked span) []byte {
+	if !s.touches(asked) {
+		for _, word := range t[s.place()] {
+			proof = binary.LittleEndian.AppendUint32(proof, word)
 		}
-		hash := s.hash(t.leaf)
-		proof, _ = binary.Append(proof, binary.LittleEndian, hash[:]) // It fails only for a type with no fixed size.
-		return hash, true
-	})
+	} else if s.first < asked.first || asked.end < s.end {
+		left, right := s.sides()
+		return t.prove(t.prove(proof, left, asked), right, asked)
+	}
 	return proof
 }
 
@@ -101,24 +119,40 @@ var ErrUnproven = errors.New("the part does not match its block's hash")
 
 // Verify trusts only the request.
 func Verify(r *wire.PartRequest, part *wire.Part) error {
+	return verify(r, part, func(span, [8]uint32) {})
+}
+
+func verify(r *wire.PartRequest, part *wire.Part, met func(span, [8]uint32)) error {
 	if err := CheckRequest(r); err != nil {
 		return err
 	} else if len(part.GetData()) != int(r.Length) {
 		return ErrUnproven
 	}
-	asked, leaves, used := spanOf(r), leavesOf(part.Data, int(r.Offset)), 0
-	top := span{0, leafCount(int(r.Size))}.node(func(s span) (hash [8]uint32, _ bool) {
-		if !s.touches(asked) {
-			_, _ = binary.Decode(part.Proof[min(used, len(part.Proof)):], binary.LittleEndian, hash[:]) // A short proof fails below.
-			used += wire.HashSize
-			return hash, true
-		} else if s.end-s.first > 1 {
-			return hash, false
-		}
-		return leaves[s.first-asked.first], true
-	})
-	if used != len(part.Proof) || rootOf(top) != wire.Hash(r.Hash) {
+	root, used := climb(span{0, leafCount(int(r.Size))}, spanOf(r), leavesOf(part.Data, int(r.Offset)), part.Proof, met)
+	if used != len(part.Proof) || root != wire.Hash(r.Hash) {
 		return ErrUnproven
 	}
 	return nil
+}
+
+// climb returns the hash that some leaves lead to, and how much proof that takes. met hears of each subtree on the way.
+func climb(top, asked span, leaves Tree, proof []byte, met func(span, [8]uint32)) (root wire.Hash, used int) {
+	var hashOf func(span) [8]uint32
+	hashOf = func(s span) (hash [8]uint32) {
+		switch {
+		case !s.touches(asked):
+			_, _ = binary.Decode(proof[min(used, len(proof)):], binary.LittleEndian, hash[:]) // A short proof shows in used.
+			used += wire.HashSize
+		case s.end-s.first == 1:
+			hash = leaves[s.first-asked.first]
+		default:
+			left, right := s.sides()
+			hash = guts.ChainingValue(guts.ParentNode(hashOf(left), hashOf(right), &guts.IV, 0))
+		}
+		met(s, hash)
+		return hash
+	}
+	left, right := top.sides()
+	root = rootOf(hashOf(left), hashOf(right))
+	return root, used
 }

@@ -104,6 +104,7 @@ func (s *Server) fillCache(ctx context.Context, conn *rpc.Conn, request *wire.Ca
 		return nil, err
 	}
 	block, err := s.fetch(ctx, blockKey{folder: request.Member.Folder, hash: wire.Hash(request.Hash)}, int(min(request.Size, wire.BlockSize)))
+	block = s.cache.parts.Cut(block, request.Part)
 	s.tracker.Count(s.meta.Map().Server(conn.Peer().Name).GetSite(), &wire.SiteTraffic{FromServers: uint64(len(block.GetData()))})
 	return block, err
 }

@@ -87,7 +87,7 @@ func (s *Server) put(ctx context.Context, c *session, request *wire.PutBlockRequ
 	if request.Upload != 0 && len(hashes) == 1 && (request.Index > 0 || lengths[hashes[0]] > wire.MaxInlineBlockBytes) {
 		s.announce(&wire.Incoming{
 			Folder: folder, Upload: request.Upload, Index: request.Index,
-			Hash: hashes[0][:], Size: uint32(lengths[hashes[0]]), Device: c.device.peer.Name,
+			Hash: hashes[0][:], Size: uint32(lengths[hashes[0]]), Device: c.device.peer.Name, Compressed: request.Blocks[0].Compressed,
 		})
 	}
 	return &wire.Empty{}, nil

@@ -19,6 +19,8 @@ const (
 	bulkLanes     = 4
 	bulkIdle      = 10 * time.Second
 	bulkKeepAlive = 3 * time.Second // The main connection is the one that notices a dead gateway.
+	// inOrderQueue allows for the downloads that acknowledgments wait behind.
+	inOrderQueue = 40 * time.Millisecond
 )
 
 // bulkPool holds connections for large transfers, only while they are in use.
@@ -54,7 +56,7 @@ func (c cargo) lane(lanes []lane) *lane {
 
 func leastBusy(lanes []lane) *lane {
 	best := &lanes[0]
-	for i := range lanes {
+	for i := range bulkLanes {
 		if lanes[i].busy < best.busy {
 			best = &lanes[i]
 		}
@@ -62,17 +64,25 @@ func leastBusy(lanes []lane) *lane {
 	return best
 }
 
+type inOrderKey struct{}
+
+// InOrder gives the uploads under the returned context one connection of their own, which keeps the link's queue short.
+func InOrder(ctx context.Context) context.Context { return context.WithValue(ctx, inOrderKey{}, true) }
+
 // transfer makes a call that moves content.
 func transfer[Request, Reply any](ctx context.Context, n *connection, load cargo, method rpc.Call[Request, Reply], request *Request) (*Reply, error) {
 	if n.narrow.Load() {
 		return transferApart(ctx, n, load, method, request)
 	}
-	if load.small() {
+	choose := leastBusy
+	if ctx.Value(inOrderKey{}) != nil {
+		choose = func(lanes []lane) *lane { return &lanes[bulkLanes] }
+	} else if load.small() {
 		n.sending.Add(int64(load.up))
 		defer n.sending.Add(-int64(load.up))
 		return method.Do(ctx, n.Conn, request)
 	}
-	taken := n.bulk.take(n, leastBusy)
+	taken := n.bulk.take(n, choose)
 	defer n.bulk.release(taken)
 	return method.Do(ctx, taken.client, request)
 }
@@ -84,8 +94,11 @@ func (p *bulkPool) take(n *connection, choose func([]lane) *lane) *lane {
 	if p.lanes == nil {
 		dialer := n.client.cfg.Dialer
 		dialer.KeepAlive, dialer.OnSilence, dialer.OnMidFrame = bulkKeepAlive, nil, nil
-		lanes := make([]lane, bulkLanes)
+		lanes := make([]lane, bulkLanes+1)
 		for i := range lanes {
+			if i == bulkLanes {
+				dialer.Queue = inOrderQueue
+			}
 			lanes[i].client = dialer.Client(n.address, identity.Gateway, nil)
 		}
 		p.lanes, p.idle = lanes, time.AfterFunc(bulkIdle, p.closeIfIdle)

@@ -7,58 +7,52 @@ import (
 	"time"
 
 	"vouch/internal/blockcodec"
+	"vouch/internal/blocktree"
 	"vouch/internal/identity"
 	"vouch/internal/swarm"
 	"vouch/internal/wire"
 )
 
-// giving is a member as the Stock of its server.
-type giving struct{ *Member }
+// stock is a member as the Stock of its exchange.
+type stock struct{ *Member }
 
-func (m giving) State(_ identity.Peer, want *wire.SiteWant) (_ wire.SiteNews_State, has swarm.Pieces) {
-	key := keyOf(want)
-	m.mu.Lock()
-	coming, patched := m.flights[key], m.announced.of(key).patched // A block is kept before its flight ends.
-	if coming != nil {
-		has = coming.has
-	}
-	m.mu.Unlock()
-	switch {
+func (m stock) State(_ identity.Peer, question *wire.SiteNote) wire.SiteNote_State {
+	switch key := swarm.KeyOf(question); {
+	case m.newsOf(key).patched:
+		return wire.SiteNote_PATCHED
+	case !m.cfg.Store.Has(key):
+		return wire.SiteNote_LACKS
 	case m.givesWay():
-		return wire.SiteNews_DECLINES, 0
-	case m.cfg.Store.Has(key):
-		return wire.SiteNews_HAS, 0
-	case patched:
-		return wire.SiteNews_PATCHED, 0
-	case want.ReliedOn && coming == nil:
-		return wire.SiteNews_DECLINES, 0
+		return wire.SiteNote_DECLINES
 	}
-	return wire.SiteNews_LACKS, has
+	return wire.SiteNote_HAS
 }
 
-func (m giving) Open(key wire.BlockKey) func(int) *wire.Part {
-	var pieces [swarm.BlockPieces]*wire.Part
-	if !m.givesWay() {
-		m.mu.Lock()
-		coming := m.flights[key]
-		if coming != nil {
-			pieces = coming.pieces
-		}
-		if m.mu.Unlock(); coming == nil || m.cfg.Store.Has(key) {
-			return m.cfg.Store.Open(key).Piece
-		}
+func (m stock) Open(key wire.BlockKey) *blocktree.Partial {
+	if m.givesWay() {
+		return nil
 	}
-	return func(number int) *wire.Part { return pieces[number] }
+	return m.cfg.Store.Open(key)
 }
 
-func (m giving) Pace(ctx context.Context, bytes int) error { return m.cfg.Meters.Give(ctx, bytes) }
+func (m stock) Keep(key wire.BlockKey, data []byte) { m.cfg.Store.Keep(key, data) }
 
-func (m giving) Gave(began time.Time) { m.uploads.gave(began) }
+func (m stock) Pace(ctx context.Context, bytes int) error { return m.cfg.Meters.Give(ctx, bytes) }
+
+// mood is as in swarm.Member. A cache, which has no Member, is neither.
+func (m *Member) mood() (mute, reluctant bool) {
+	if m == nil {
+		return false, false
+	}
+	up, down := m.cfg.Meters.Limited()
+	mute = m.uploads.compete(up)
+	return mute, mute || up || down
+}
 
 // givesWay reports whether serving would slow the person's own saves.
 func (m *Member) givesWay() bool {
-	limited, _ := m.cfg.Meters.Limited()
-	return m.uploads.compete(limited)
+	mute, _ := m.mood()
+	return mute
 }
 
 const (
@@ -71,12 +65,12 @@ const (
 // uploads watches the device's own large uploads. If gifts take much of their time, then the narrow part of
 // their way is the device's own link, which the neighbours are sharing.
 type uploads struct {
-	mu           sync.Mutex
-	running      int
-	began, ended time.Time
-	giving       time.Duration // Since it began.
-	lastGift     time.Time
-	sameLink     bool
+	mu                  sync.Mutex
+	running             int
+	ended               time.Time
+	giving              time.Duration // Since the first gift.
+	firstGift, lastGift time.Time
+	sameLink            bool
 }
 
 func (u *uploads) active() bool { return u.running > 0 || time.Since(u.ended) < uploadGap }
@@ -84,8 +78,8 @@ func (u *uploads) active() bool { return u.running > 0 || time.Since(u.ended) < 
 func (u *uploads) begin() (end func()) {
 	u.mu.Lock()
 	defer u.mu.Unlock()
-	if now := time.Now(); !u.active() {
-		u.began, u.lastGift, u.giving, u.sameLink = now, now, 0, false
+	if !u.active() {
+		u.firstGift, u.lastGift, u.giving, u.sameLink = time.Time{}, time.Now(), 0, false
 	}
 	u.running++
 	return func() {
@@ -99,7 +93,10 @@ func (u *uploads) gave(began time.Time) {
 	u.mu.Lock()
 	defer u.mu.Unlock()
 	u.giving += min(time.Since(began), time.Since(u.lastGift))
-	u.lastGift, u.sameLink = time.Now(), u.sameLink || u.giving > freeTime+time.Since(u.began)/sharedPart
+	if u.firstGift.IsZero() {
+		u.firstGift = began
+	}
+	u.lastGift, u.sameLink = time.Now(), u.sameLink || u.giving > freeTime+time.Since(u.firstGift)/sharedPart
 }
 
 func (u *uploads) compete(limited bool) bool {
@@ -117,13 +114,21 @@ func (m *Member) Uploading(request *wire.PutBlockRequest) (end func()) {
 		return func() {}
 	}
 	end = m.uploads.begin()
-	if m.givesWay() {
-		return end
+	var data []byte
+	if !m.givesWay() {
+		data, _ = blockcodec.Unwrap(request.Blocks[0]) // The servers say what is wrong with it.
 	}
-	block := request.Blocks[0]
-	if data, err := blockcodec.Unwrap(block); err == nil {
-		m.cfg.Store.Keep(wire.BlockKey{Folder: request.Folder, Hash: wire.Hash(block.Hash)}, bytes.Clone(data))
-		go m.seek(life, &wire.SeekRequest{Folder: request.Folder, Hash: block.Hash}) // Which puts it first in line.
-	}
+	go m.offer(life, &wire.SeekRequest{Folder: request.Folder, Hash: request.Blocks[0].Hash, Unfit: true}, bytes.Clone(data))
 	return end
+}
+
+// offer keeps others from bringing in a block that the member is uploading. A crowd is left to stream it from the
+// servers, since it would all wait to learn whether the member can spare its link.
+func (m *Member) offer(ctx context.Context, claim *wire.SeekRequest, data []byte) {
+	const crowd = 8
+	if data != nil && m.sources(ctx, claim.Folder).GetMembers() < crowd {
+		m.cfg.Store.Keep(swarm.KeyOf(claim), data)
+		claim.Lacking = uint64(swarm.PiecesOf(len(data)))
+	}
+	m.askLedger(claim)
 }

@@ -9,11 +9,11 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
-	"math/rand/v2"
 	"net"
 	"sync"
 
 	"vouch/internal/identity"
+	"vouch/internal/pacer"
 	"vouch/internal/rpc"
 	"vouch/internal/swarm"
 	"vouch/internal/wire"
@@ -35,6 +35,8 @@ type Gateway interface {
 type Meters interface {
 	// Give returns once the person's limit has room for so many bytes to a neighbour.
 	Give(ctx context.Context, bytes int) error
+	// Take is the same for bytes from one.
+	Take(ctx context.Context, bytes int) error
 	Limited() (up, down bool)
 	Received() (fromServers, fromSite int64)
 }
@@ -59,20 +61,18 @@ type Config struct {
 
 // Member is a device's part in its site. Outside one it does nothing. It is safe for concurrent use.
 type Member struct {
-	cfg     Config
-	server  *Server
-	moved   chan struct{} // The place has changed.
-	busy    chan struct{} // There is traffic to tell of.
-	uploads uploads
+	cfg      Config
+	exchange *Exchange     // Its lock comes before mu.
+	moved    chan struct{} // The place has changed.
+	busy     chan struct{} // There is traffic to tell of.
+	uploads  uploads
+	window   pacer.Window // Of what comes from the servers.
 
 	mu        sync.Mutex
 	life      context.Context // Of the stay in this place.
 	leave     context.CancelFunc
 	place     place
-	taker     swarm.Taker
-	ticking   bool
-	flights   map[wire.BlockKey]*flight
-	peers     map[string]*peer
+	peers     map[swarm.ID]peer
 	lists     map[uint64]*sourceList
 	announced announcements
 	failures  failures
@@ -90,10 +90,10 @@ func New(cfg Config) *Member {
 	if cfg.Listen == nil {
 		cfg.Listen = func(address string) (net.Listener, error) { return net.Listen("tcp", address) }
 	}
-	m := &Member{cfg: cfg, moved: make(chan struct{}, 1), busy: make(chan struct{}, 1), flights: map[wire.BlockKey]*flight{}, peers: map[string]*peer{}}
+	m := &Member{cfg: cfg, moved: make(chan struct{}, 1), busy: make(chan struct{}, 1), peers: map[swarm.ID]peer{}}
 	m.stay()
-	m.server = NewServer(giving{m}, cfg.Gateway.CheckMember, swarm.DeviceGifts, deviceConnections)
-	m.server.giving, m.taker.Seed = cfg.Giving, rand.IntN(swarm.BlockPieces)
+	m.exchange = NewExchange(stock{m}, cfg.Gateway.CheckMember, swarm.DeviceGifts, deviceConnections)
+	m.exchange.device = m
 	return m
 }
 
@@ -151,6 +151,7 @@ func (m *Member) takePart(ctx context.Context) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer context.AfterFunc(life, cancel)()
+	defer m.exchange.hangUp()
 	var serving sync.WaitGroup
 	defer serving.Wait()
 	if !p.noNeighbours {
@@ -177,9 +178,8 @@ func (m *Member) serve(ctx context.Context, p place) {
 		m.cfg.Gateway.Listening(listener.Addr().String())
 		defer m.cfg.Gateway.Listening("")
 		var mux rpc.Mux
-		m.server.Register(&mux)
-		err = rpc.Serve(ctx, listener, m.cfg.Credentials, &mux)
-		m.server.Drain()
+		m.exchange.Register(&mux)
+		err = rpc.Serve(ctx, rpc.ShortQueues(listener, queueTime), m.cfg.Credentials, &mux)
 	}
 	if err != nil {
 		m.cfg.Logger.Warn("cannot serve this device's neighbours", "site", p.site, "error", err)

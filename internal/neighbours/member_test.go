@@ -51,7 +51,7 @@ func TestAPoorSourceCostsARetryAndIsReported(t *testing.T) {
 func beg(t *testing.T, source *rpc.Client, folder uint64, block *wire.Block) error {
 	_, err := wire.SourceGet.Do(t.Context(), source, &wire.SiteWant{Folder: folder, Hash: block.Hash, Size: blockBytes, Pieces: 1})
 	if conn, _ := source.Connect(t.Context()); err == nil {
-		wire.SourceWant.Insist(conn, &wire.SiteWant{Folder: folder, Hash: block.Hash, Pieces: 1})
+		wire.SourceNews.Insist(conn, &wire.SiteNews{Taken: 1})
 	}
 	return err
 }
@@ -102,6 +102,7 @@ func TestAnAuthorGivesWhatItIsUploadingUnlessThatSlowsItsSave(t *testing.T) {
 
 		author.giveTime.Store(int64(500 * time.Millisecond))
 		o.get(upload(time.Second), reader)
+		o.fetched.Store(0) // It may stop within that block.
 		o.get(upload(time.Second), reader)
 		require.EqualValues(t, 1, o.fetched.Load(), "its own link is")
 

@@ -15,8 +15,10 @@ import (
 
 	"github.com/stretchr/testify/assert"
 
+	"vouch/internal/blocktree"
 	"vouch/internal/clock"
 	"vouch/internal/identity"
+	"vouch/internal/pacer"
 	"vouch/internal/rpc"
 	"vouch/internal/rpc/rpctest"
 	"vouch/internal/sim/fleet/liar"
@@ -91,12 +93,15 @@ func (d *device) Listening(address string) {
 	}
 }
 
-func (d *device) Sources(context.Context, *wire.SourcesRequest) (*wire.Sources, error) {
-	var all []*wire.Source
+func (d *device) sources() (all []*wire.Source) {
 	for _, other := range d.devices {
 		all = append(all, other.source())
 	}
-	return &wire.Sources{All: swarm.Nearest(d.name, all, swarm.Degree), Members: uint32(len(all))}, nil
+	return all
+}
+
+func (d *device) Sources(context.Context, *wire.SourcesRequest) (*wire.Sources, error) {
+	return &wire.Sources{All: swarm.Neighbours(d.name, d.sources()), Members: uint32(len(d.devices))}, nil
 }
 
 func (d *device) Seek(_ context.Context, request *wire.SeekRequest) (*wire.Sources, error) {
@@ -104,7 +109,7 @@ func (d *device) Seek(_ context.Context, request *wire.SeekRequest) (*wire.Sourc
 	d.office.mu.Lock()
 	defer d.office.mu.Unlock()
 	request.Asker = d.source()
-	return d.ledger.Seek(time.Now(), request), nil
+	return d.ledger.Seek(time.Now(), request, d.sources()), nil
 }
 
 func (d *device) CheckMember(ctx context.Context, request *wire.MemberRequest) (*wire.MemberReply, error) {
@@ -133,19 +138,28 @@ func (d *device) Give(ctx context.Context, _ int) error {
 	return ctx.Err()
 }
 
-func (d *device) Limited() (up, down bool)            { return d.limited.Load(), false }
-func (d *device) Received() (servers, site int64)     { return 0, d.fromSite.Load() }
-func (d *device) Keep(key wire.BlockKey, data []byte) { d.blocks.Store(key, NewBlock(key, data)) }
-func (d *device) Has(key wire.BlockKey) bool          { return d.Open(key) != nil }
+func (d *device) Take(_ context.Context, bytes int) error {
+	d.fromSite.Add(int64(bytes))
+	return nil
+}
 
-func (d *device) Open(key wire.BlockKey) *Block {
+func (d *device) Limited() (up, down bool)        { return d.limited.Load(), false }
+func (d *device) Received() (servers, site int64) { return 0, d.fromSite.Load() }
+func (d *device) Keep(key wire.BlockKey, data []byte) {
+	d.blocks.Store(key, blocktree.Whole(key.Hash, data))
+}
+func (d *device) Has(key wire.BlockKey) bool { return d.Open(key) != nil }
+
+func (d *device) Open(key wire.BlockKey) *blocktree.Partial {
 	held, _ := d.blocks.Load(key)
-	block, _ := held.(*Block)
+	block, _ := held.(*blocktree.Partial)
 	return block
 }
 
-func newBlock() *wire.Block {
-	data := make([]byte, blockBytes)
+func newBlock() *wire.Block { return blockOf(blockBytes) }
+
+func blockOf(bytes int) *wire.Block {
+	data := make([]byte, bytes)
 	copy(data, fmt.Sprint(rand.Uint64()))
 	hash := wire.Sum(data)
 	return &wire.Block{Hash: hash[:], Data: data}
@@ -157,17 +171,16 @@ func (d *device) ask(block *wire.Block, patchBytes int) *wire.Block {
 	if patchBytes > 0 {
 		request.Base = block.Hash
 	}
-	got, err := d.Get(d.t.Context(), Fetch{
+	got, err := d.Get(d.t.Context(), pacer.Job{
 		Request: request,
-		Took:    func(_ context.Context, bytes int) error { d.fromSite.Add(int64(bytes)); return nil },
-		Servers: func(_ context.Context, request *wire.GetBlockRequest) (*wire.Block, error) {
+		Get: func(_ context.Context, request *wire.GetBlockRequest) (*wire.Block, error) {
 			if time.Sleep(3 * roundTrip); request.Base != nil {
 				return &wire.Block{Hash: block.Hash, Data: make([]byte, patchBytes), Patch: &wire.Patch{}}, nil
 			}
 			d.fetched.Add(1)
 			return block, nil
 		},
-	})
+	}, func() func() { return func() {} })
 	assert.NoError(d.t, err)
 	return got
 }

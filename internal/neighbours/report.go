@@ -41,8 +41,9 @@ func (m *Member) noteDial(source *wire.Source, answered, silent bool) {
 	}
 }
 
-// blame needs mu.
 func (m *Member) blame(source string, faults *wire.SourceFaults) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
 	f := &m.failures
 	if f.untold == nil {
 		f.untold = &wire.SiteTraffic{}

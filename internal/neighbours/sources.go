@@ -42,7 +42,7 @@ func (m *Member) sources(ctx context.Context, folder uint64) *wire.Sources {
 		}
 		m.mu.Lock()
 	}
-	return &wire.Sources{All: m.usable(list.GetAll()), Members: list.GetMembers()}
+	return list.Sources
 }
 
 func (m *Member) renew(ctx context.Context, folder uint64, list *sourceList) {

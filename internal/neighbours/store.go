@@ -8,13 +8,14 @@ import (
 
 	"golang.org/x/sync/singleflight"
 
+	"vouch/internal/blocktree"
 	"vouch/internal/wire"
 )
 
 // Store holds the blocks that a member can give. It is safe for concurrent use.
 type Store interface {
 	Has(wire.BlockKey) bool
-	Open(wire.BlockKey) *Block // Nil if it cannot.
+	Open(wire.BlockKey) *blocktree.Partial // Nil if it cannot.
 	// Keep hears of a block that has just come, or is being uploaded. The bytes are not changed afterwards.
 	Keep(wire.BlockKey, []byte)
 }
@@ -37,14 +38,20 @@ type OnDisk struct {
 
 	reads  singleflight.Group
 	mu     sync.Mutex
-	recent []*Block // Oldest first.
+	recent []recent // Oldest first.
 	expiry *time.Timer
 }
 
-// Keep implements Store.
-func (d *OnDisk) Keep(key wire.BlockKey, data []byte) { d.keep(NewBlock(key, data)) }
+type recent struct {
+	key  wire.BlockKey
+	open func() *blocktree.Partial
+}
 
-func (d *OnDisk) keep(block *Block) {
+// Keep implements Store.
+func (d *OnDisk) Keep(key wire.BlockKey, data []byte) { d.keep(key, data) }
+
+func (d *OnDisk) keep(key wire.BlockKey, data []byte) (open func() *blocktree.Partial) {
+	block := recent{key, sync.OnceValue(func() *blocktree.Partial { return blocktree.Whole(key.Hash, data) })}
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	if d.recent = append(d.recent, block); len(d.recent) > cmp.Or(d.Recent, recentBlocks) {
@@ -54,6 +61,7 @@ func (d *OnDisk) keep(block *Block) {
 		d.expiry.Stop()
 	}
 	d.expiry = time.AfterFunc(recentTime, d.Forget)
+	return block.open
 }
 
 // Forget drops the blocks that are in memory.
@@ -63,11 +71,11 @@ func (d *OnDisk) Forget() {
 	d.recent = nil
 }
 
-func (d *OnDisk) inMemory(key wire.BlockKey) *Block {
+func (d *OnDisk) inMemory(key wire.BlockKey) (open func() *blocktree.Partial) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	if i := slices.IndexFunc(d.recent, func(r *Block) bool { return r.key == key }); i >= 0 {
-		return d.recent[i]
+	if i := slices.IndexFunc(d.recent, func(r recent) bool { return r.key == key }); i >= 0 {
+		return d.recent[i].open
 	}
 	return nil
 }
@@ -78,16 +86,17 @@ func (d *OnDisk) Has(key wire.BlockKey) bool {
 }
 
 // Open implements Store.
-func (d *OnDisk) Open(key wire.BlockKey) *Block {
+func (d *OnDisk) Open(key wire.BlockKey) *blocktree.Partial {
 	block, _, _ := d.reads.Do(key.String(), func() (any, error) {
-		block := d.inMemory(key)
-		if block == nil && d.Files.HoldsBlock(key.Folder, key.Hash) { // Otherwise the whole folder would be searched.
+		if open := d.inMemory(key); open != nil {
+			return open(), nil
+		} else if d.Files.HoldsBlock(key.Folder, key.Hash) { // Otherwise the whole folder would be searched.
 			if data, held := d.Files.LocalBlock(key.Folder, key.Hash); held {
-				block = NewBlock(key, data)
-				d.keep(block)
+				return d.keep(key, data)(), nil
 			}
 		}
-		return block, nil
+		return nil, nil
 	})
-	return block.(*Block)
+	whole, _ := block.(*blocktree.Partial)
+	return whole
 }

@@ -6,18 +6,17 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"sync"
-	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"golang.org/x/sync/semaphore"
 
-	"vouch/internal/blockcodec"
+	"vouch/internal/blocktree"
 	"vouch/internal/disk"
 	"vouch/internal/identity"
 	"vouch/internal/meta/metaclient"
 	"vouch/internal/neighbours"
+	"vouch/internal/pacer"
 	"vouch/internal/rpc"
 	"vouch/internal/swarm"
 	"vouch/internal/wire"
@@ -26,6 +25,7 @@ import (
 const (
 	// fillsAtOnce blocks come from the servers at a time, and up to mostFills wait for that.
 	fillsAtOnce, mostFills = 16, 4096
+	recentBlocks           = 128
 	connections            = 8192
 )
 
@@ -44,15 +44,13 @@ type Server struct {
 	gateways       *gateways
 	shelf          *shelf
 	store          neighbours.OnDisk
-	source         *neighbours.Server
-	turns          *semaphore.Weighted
+	exchange       *neighbours.Exchange
+	window         pacer.Window
+	fills, turns   *semaphore.Weighted
 	fetched, given prometheus.Counter
 
 	life context.Context
 	stop context.CancelFunc
-
-	mu      sync.Mutex
-	filling map[wire.BlockKey]bool
 }
 
 // Open returns an empty cache.
@@ -73,11 +71,11 @@ func Open(cfg Config) (*Server, error) {
 	blocks.limit = cmp.Or(cfg.Bytes, int64(space.Free/2))
 	s := &Server{
 		meta: metaclient.New(metaclient.Config{Seeds: cfg.Seeds, Dialer: cfg.Dialer}), shelf: blocks,
-		turns: semaphore.NewWeighted(fillsAtOnce), filling: map[wire.BlockKey]bool{},
+		turns: semaphore.NewWeighted(fillsAtOnce), fills: semaphore.NewWeighted(mostFills),
 	}
 	s.life, s.stop = context.WithCancel(context.Background())
-	s.store.Files, s.store.Recent, s.gateways = blocks, swarm.CacheGifts, newGateways(s.life, cfg.Dialer, s.meta.Map)
-	s.source = neighbours.NewServer(stock{s}, s.gateways.checkMember, swarm.CacheGifts, connections)
+	s.store.Files, s.store.Recent, s.gateways = blocks, recentBlocks, newGateways(s.life, cfg.Dialer, s.meta.Map)
+	s.exchange = neighbours.NewExchange(stock{s}, s.gateways.checkMember, swarm.CacheGifts, connections)
 	metrics := promauto.With(cfg.Registerer)
 	s.fetched = metrics.NewCounter(prometheus.CounterOpts{Name: "vouch_cache_fetched_bytes_total", Help: "Content fetched from the servers."})
 	s.given = metrics.NewCounter(prometheus.CounterOpts{Name: "vouch_cache_given_bytes_total", Help: "Content given to devices."})
@@ -86,7 +84,7 @@ func Open(cfg Config) (*Server, error) {
 
 // Register adds the cache's calls to mux.
 func (s *Server) Register(mux *rpc.Mux) {
-	s.source.Register(mux)
+	s.exchange.Register(mux)
 	wire.CacheCollect.Handle(mux, s.collect)
 	wire.CacheObserve.Handle(mux, func(context.Context, *rpc.Conn, *wire.Empty) (*wire.CacheStatus, error) {
 		bytes, _ := s.shelf.usage()
@@ -117,53 +115,48 @@ func (s *Server) Ready() error {
 // stock is a cache as neighbours.Stock.
 type stock struct{ *Server }
 
-func (s stock) State(asker identity.Peer, want *wire.SiteWant) (wire.SiteNews_State, swarm.Pieces) {
-	key := wire.BlockKey{Folder: want.Folder, Hash: wire.Hash(want.Hash)}
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	switch {
-	case s.store.Has(key):
-		return wire.SiteNews_HAS, 0
-	case s.filling[key] || !want.ReliedOn:
-	case len(s.filling) == mostFills:
-		return wire.SiteNews_DECLINES, 0
-	default:
-		s.filling[key] = true
-		member := &wire.MemberRequest{Folder: key.Folder, Device: asker.Name, Key: asker.Key}
-		go s.fill(key, &wire.CacheRequest{Member: member, Hash: want.Hash, Size: want.Size})
+// State begins to fetch a block that is lacking, which its askers then hear.
+func (s stock) State(asker identity.Peer, question *wire.SiteNote) wire.SiteNote_State {
+	key := swarm.KeyOf(question)
+	if s.store.Has(key) {
+		return wire.SiteNote_HAS
+	} else if !s.fills.TryAcquire(1) {
+		return wire.SiteNote_DECLINES
 	}
-	return wire.SiteNews_LACKS, 0
+	flight, first := s.exchange.Begin(swarm.Need{Key: key, Size: int(question.Size), Alone: true}, nil)
+	go func() {
+		defer s.fills.Release(1)
+		if first {
+			s.fill(flight, asker, question)
+		}
+	}()
+	return wire.SiteNote_LACKS
 }
 
-func (s stock) Open(key wire.BlockKey) func(int) *wire.Part { return s.store.Open(key).Piece }
+func (s stock) Open(key wire.BlockKey) *blocktree.Partial { return s.store.Open(key) }
+
+func (s stock) Keep(key wire.BlockKey, data []byte) {
+	s.store.Keep(key, data)
+	s.shelf.put(key, data)
+}
 
 func (s stock) Pace(_ context.Context, bytes int) error {
 	s.given.Add(float64(bytes))
 	return nil
 }
 
-func (stock) Gave(time.Time) {}
-
-func (s *Server) fill(key wire.BlockKey, request *wire.CacheRequest) {
-	if s.turns.Acquire(s.life, 1) != nil {
-		return
+// fill needs no outcome. After a failure the devices ask the servers themselves, and report what they say.
+func (s *Server) fill(flight *neighbours.Flight, asker identity.Peer, block *wire.SiteNote) {
+	if s.turns.Acquire(s.life, 1) == nil {
+		defer s.turns.Release(1)
 	}
-	defer s.turns.Release(1)
-	var data []byte
-	block, err := s.gateways.fetch(s.life, request)
-	if err == nil {
-		s.fetched.Add(float64(len(block.Data)))
-		block.Hash = request.Hash
-		data, err = blockcodec.Decode(block, nil)
-	}
-	if err == nil {
-		s.store.Keep(key, data)
-		s.source.Tell(key, wire.SiteNews_HAS, 0)
-		s.shelf.put(key, data)
-	}
-	s.mu.Lock()
-	delete(s.filling, key)
-	if s.mu.Unlock(); err != nil { // Its devices ask the servers themselves, and report what they say.
-		s.source.Tell(key, wire.SiteNews_DECLINES, 0)
-	}
+	member := &wire.MemberRequest{Folder: block.Folder, Device: asker.Name, Key: asker.Key}
+	_, _ = s.exchange.Fly(s.life, flight, &s.window, pacer.Job{
+		Request: &wire.GetBlockRequest{Hash: block.Hash, Size: block.Size}, Slack: s.exchange.Slack,
+		Get: func(ctx context.Context, r *wire.GetBlockRequest) (*wire.Block, error) {
+			got, err := s.gateways.fetch(ctx, &wire.CacheRequest{Member: member, Hash: r.Hash, Size: r.Size, Part: r.Part})
+			s.fetched.Add(float64(len(got.GetData())))
+			return got, err
+		},
+	})
 }

@@ -29,6 +29,8 @@ type Dialer struct {
 	Network func(ctx context.Context, address string) (net.Conn, error)
 	// Proxied reaches gateways through the proxy that the environment names.
 	Proxied bool
+	// Queue, if set, is about the longest that what is sent, and its acknowledgment, may wait on their way.
+	Queue time.Duration
 	// KeepAlive is the watchdog's tick. Two silent ticks prompt a ping (one,
 	// during a call), and a third ends the connection. Zero means one second.
 	KeepAlive time.Duration
@@ -55,6 +57,9 @@ func (d Dialer) Dial(ctx context.Context, address string, role identity.Role, mu
 			return nil, fmt.Errorf("reach the %s server at %s: %w", role, address, err)
 		} else if d.OnReached != nil {
 			d.OnReached()
+		}
+		if d.Queue > 0 {
+			raw = short(raw, d.Queue)
 		}
 		conn, err := handshake(ctx, tls.Client(&socket{Conn: raw}, configure(d.Credentials.ClientTLS(role))), d.Credentials, mux)
 		if err != nil {

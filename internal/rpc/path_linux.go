@@ -63,3 +63,9 @@ func hasUnread(conn net.Conn) (unread bool) {
 	})
 	return unread
 }
+
+// unacknowledged counts the bytes that the kernel has been given, and the peer has not confirmed.
+func unacknowledged(conn net.Conn) (bytes int) {
+	onSocket(conn, func(fd int) { bytes, _ = unix.IoctlGetInt(fd, unix.SIOCOUTQ) }) // The next write says why not.
+	return bytes
+}

@@ -15,3 +15,5 @@ func widen(syscall.RawConn) error { return nil }
 func keepWindow(net.Conn) bool { return false }
 
 func hasUnread(net.Conn) bool { return false }
+
+func unacknowledged(net.Conn) int { return 0 }

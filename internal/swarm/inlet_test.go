@@ -2,6 +2,7 @@ package swarm
 
 import (
 	"fmt"
+	"math"
 	"slices"
 	"testing"
 	"time"
@@ -18,7 +19,7 @@ type site struct {
 }
 
 func (s *site) goes(block int, turn wire.SeekRequest_Turn) bool {
-	answer := s.Seek(s.now, &wire.SeekRequest{Folder: uint64(block), Hash: make([]byte, wire.HashSize), Turn: turn, Asker: &wire.Source{Name: fmt.Sprint(block), Address: "here"}})
+	answer := s.Seek(s.now, &wire.SeekRequest{Folder: uint64(block), Hash: make([]byte, wire.HashSize), Turn: turn, Lacking: math.MaxUint64, Asker: &wire.Source{Name: fmt.Sprint(block), Address: "here"}}, nil)
 	return answer.WaitMs == 0
 }
 
@@ -29,7 +30,7 @@ func (s *site) going(blocks ...int) []int {
 
 func TestBlocksEnterASiteInTurn(t *testing.T) {
 	s := site{now: time.Unix(1e9, 0)}
-	require.Equal(t, []int{1, 2}, s.going(1, 2, 3, 4))
+	require.Equal(t, []int{1, 2, 11, 12}, s.going(1, 2, 11, 12, 3, 4))
 	require.True(t, s.goes(5, wire.SeekRequest_NONE), "a small one waits for none")
 	require.False(t, s.goes(6, wire.SeekRequest_URGENT))
 	s.goes(1, wire.SeekRequest_OVER)
@@ -39,11 +40,11 @@ func TestBlocksEnterASiteInTurn(t *testing.T) {
 	require.Equal(t, []int{3}, s.going(4, 3))
 
 	s.now = s.now.Add(firstLate + Tick)
-	require.Equal(t, []int{7, 8}, s.going(7, 8, 9), "those who vanished hold neither a turn nor a place")
+	require.Equal(t, []int{7, 8, 9, 10}, s.going(7, 8, 9, 10, 13), "those who vanished hold neither a turn nor a place")
 }
 
-func TestAFastLinkHasManyTurnsAndAThinOneTwo(t *testing.T) {
-	for took, most := range map[time.Duration]int{200 * time.Millisecond: 32, 2 * time.Second: 2} {
+func TestAFastLinkHasManyTurnsAndAThinOneFew(t *testing.T) {
+	for took, most := range map[time.Duration]int{200 * time.Millisecond: 32, 2 * time.Second: leastTurns} {
 		s := site{now: time.Unix(1e9, 0)}
 		var waiting, going []int
 		for next, round := 0, 0; round < 8; round++ {
@@ -61,30 +62,31 @@ func TestAFastLinkHasManyTurnsAndAThinOneTwo(t *testing.T) {
 }
 
 func TestOnlyLargeBlocksWaitAndAFilesFirstLeads(t *testing.T) {
-	var taker Taker
+	var m Member
 	now := time.Unix(1e9, 0)
 	for i, need := range []Need{{Size: wire.BlockSize}, {Size: wire.MaxInlineBlockBytes}, {Size: wire.BlockSize, First: true}} {
 		need.Key.Folder = uint64(i)
-		taker.Want(now, need, nil)
+		m.Want(now, need, nil)
 	}
 	var turns []wire.SeekRequest_Turn
-	for _, step := range taker.Next(now.Add(time.Second)) {
-		turns = append(turns, step.Turn)
+	for _, step := range m.Next(now.Add(time.Second)) {
+		turns = append(turns, step.Request.Turn)
 	}
 	require.Equal(t, []wire.SeekRequest_Turn{wire.SeekRequest_URGENT, wire.SeekRequest_IN_ORDER, wire.SeekRequest_NONE}, turns)
 }
 
 func TestASourceThatGaveWayIsUsedOnceItOffersTheBlock(t *testing.T) {
-	var taker Taker
-	now, need := time.Unix(1e9, 0), Need{Size: wire.BlockSize}
-	taker.Want(now, need, []*wire.Source{{Name: "author"}})
+	var m Member
+	now, need := time.Unix(1e9, 0), Need{Size: PieceBytes}
+	m.Want(now, need, []*wire.Source{{Name: "author"}})
 	offer := func() []Step {
-		taker.Heard(now, "author", need.Key, wire.SiteNews_DECLINES, 0)
-		taker.Heard(now, "author", need.Key, wire.SiteNews_HAS, 0)
-		return slices.DeleteFunc(taker.Next(now), func(step Step) bool { return step.Verb != Take })
+		m.Heard(now, ID{Name: "author"}, &wire.SiteNews{Notes: []*wire.SiteNote{
+			{Hash: need.Key.Hash[:], State: wire.SiteNote_DECLINES}, {Hash: need.Key.Hash[:], State: wire.SiteNote_HAS},
+		}})
+		return slices.DeleteFunc(m.Next(now), func(step Step) bool { return step.Verb != Take })
 	}
 	takes := offer()
 	require.Len(t, takes, 1)
-	taker.Took(now, takes[0], Failed)
+	m.Took(now, takes[0], false, false)
 	require.Empty(t, offer(), "but not once it has failed")
 }

@@ -1,54 +1,52 @@
 package swarm
 
 import (
+	"cmp"
 	"container/heap"
 	"fmt"
 	"math/rand/v2"
-	"slices"
 	"time"
 
 	"vouch/internal/wire"
 )
 
-// A model of offices, in which each member runs a Taker and a Giver. Links share their rate evenly among the
-// blocks that cross them, and what one cannot use goes to the others. Messages cost only their delay.
+// A model of an office, in which each member runs a Member and a Giver. Every message crosses its sender's link
+// and then its receiver's, packet by packet and first come, first served. Nothing is lost, and there is no TCP.
 
 const (
-	gigabit  = 118e6 // Bytes of content a second.
-	lanDelay = 2 * time.Millisecond
-	wanDelay = 12 * time.Millisecond
+	gigabit      = 123e6 // Bytes of content a second.
+	lanDelay     = 500 * time.Microsecond
+	wanDelay     = 11 * time.Millisecond
+	messageBytes = 200
 	// uploadLanes blocks go up side by side on a fast link, and arrive together.
 	uploadLanes = 4
-	moment      = time.Millisecond
+	// A real link would drop a packet that waited for over bufferTime.
+	bufferTime = 50 * time.Millisecond
 )
 
 type scenario struct {
-	offices, members, blocks int
-	window                   int     // How many blocks a member wants at once.
-	liars, leavers, slow     float64 // Shares of the members.
-	stalling                 float64 // These answer nothing.
-	wanting                  float64 // Zero is all.
-	shrunk                   float64 // Every rate is divided by this, if it is set.
-	siteRate                 float64 // Zero is a gigabit.
-	cacheRate                float64 // Zero is no cache.
-	noNeighbours, old        bool    // An old file is there from the start.
-	seed                     uint64
+	members, blocks      int
+	window               int     // How many blocks a member wants at once.
+	liars, leavers, slow float64 // Shares of the members.
+	stalling             float64 // These answer nothing.
+	wanting              float64 // Zero is all.
+	shrunk               float64 // Every rate is divided by this, if it is set.
+	siteRate             float64 // Zero is a gigabit.
+	cacheRate            float64 // Zero is no cache.
+	noNeighbours, old    bool    // An old file is there from the start.
+	seed                 uint64
 }
 
 type result struct {
-	last   time.Duration // Of the members whose own link is sound.
-	copies float64       // Over the busiest office's link.
+	last     time.Duration // Of the members whose own link is sound.
+	copies   float64       // Over the office's link.
+	messages float64       // For each piece that a member got.
+	overflow float64       // The share of packets, on sound links, that waited for over bufferTime.
 }
 
 type pipe struct {
-	rate, left float64
-	flows      int
-}
-
-type flow struct {
-	from, to   *pipe
-	left, rate float64
-	done       func()
+	rate float64
+	free time.Duration
 }
 
 type event struct {
@@ -73,30 +71,28 @@ func (e *events) Pop() any {
 
 type office struct {
 	scenario
-	elapsed time.Duration
-	events  events
-	posted  int
-	flows   []*flow
-	link    pipe
-	brought int
-	ledger  Ledger
-	members map[string]*member
-	keys    []wire.BlockKey
+	elapsed   time.Duration
+	events    events
+	link      pipe
+	ledger    Ledger
+	nodes     map[string]*node
+	listening []*wire.Source
+	keys      []wire.BlockKey
+
+	posted, unfinished, entered, messages, packets, overflowed int
 }
 
-type member struct {
+type node struct {
 	*office
+	Member
 	self                             *wire.Source
 	near                             []*wire.Source
-	taker                            Taker
-	giver                            Giver[*member]
+	giver                            Giver[*node]
 	up, down                         pipe
-	has, wants                       map[wire.BlockKey]bool
-	pieces                           map[wire.BlockKey]Pieces
-	askers                           map[wire.BlockKey][]*member
-	announced, begun                 int
+	has                              map[wire.BlockKey]bool
+	unasked                          map[wire.BlockKey]Pieces
+	announced, begun, asked          int
 	lies, stalls, gone, idle, unwell bool
-	stirred                          bool
 }
 
 func (o *office) now() time.Time { return time.Unix(1e9, 0).Add(o.elapsed) }
@@ -106,220 +102,211 @@ func (o *office) after(d time.Duration, do func()) {
 	heap.Push(&o.events, event{o.elapsed + d, o.posted, do})
 }
 
-func (o *office) send(from, to *pipe, bytes int, done func()) {
-	o.flows = append(o.flows, &flow{from: from, to: to, left: float64(bytes), done: done})
+func (o *office) timeOf(bytes int, rate float64) time.Duration {
+	return time.Duration(float64(time.Second) * float64(bytes) / rate * max(o.shrunk, 1))
 }
 
-func (o *office) moveBytes() {
-	for _, f := range o.flows {
-		f.from.left, f.to.left, f.rate = f.from.rate, f.to.rate, 0
+func (o *office) cross(p *pipe, bytes int) time.Duration {
+	if o.packets++; p.free-o.elapsed > bufferTime && p.rate >= gigabit {
+		o.overflowed++
 	}
-	open := func(f *flow) bool { return f.from.left > 1 && f.to.left > 1 }
-	shares := make([]float64, len(o.flows))
-	for range 3 {
-		for _, f := range o.flows {
-			f.from.flows, f.to.flows = 0, 0
-		}
-		for _, f := range o.flows {
-			if open(f) {
-				f.from.flows, f.to.flows = f.from.flows+1, f.to.flows+1
+	p.free = max(p.free, o.elapsed) + o.timeOf(bytes, p.rate)
+	return p.free - o.elapsed
+}
+
+func (o *office) send(from *pipe, to *node, bytes int, arrived func()) {
+	for most := int(8 * PieceBytes / max(o.shrunk, 1)); bytes > 0; bytes -= most { // About 4 ms of a link.
+		packet, last := min(bytes, most), bytes <= most
+		o.after(o.cross(from, packet), func() {
+			if wait := o.cross(&to.down, packet); last {
+				to.later(wait+lanDelay, arrived)
 			}
-		}
-		for i, f := range o.flows {
-			if shares[i] = 0; open(f) {
-				shares[i] = min(f.from.left/float64(f.from.flows), f.to.left/float64(f.to.flows))
-			}
-		}
-		for i, f := range o.flows {
-			f.rate, f.from.left, f.to.left = f.rate+shares[i], f.from.left-shares[i], f.to.left-shares[i]
-		}
+		})
 	}
-	o.flows = slices.DeleteFunc(o.flows, func(f *flow) bool {
-		if f.left -= f.rate * moment.Seconds() / max(o.shrunk, 1); f.left <= 0 {
-			o.after(lanDelay, f.done)
+}
+
+func (n *node) later(d time.Duration, do func()) {
+	n.after(d, func() {
+		if !n.gone {
+			do()
+			n.act()
 		}
-		return f.left <= 0
 	})
 }
 
-func (m *member) got(key wire.BlockKey) {
-	if m.has[key] {
-		return
-	}
-	m.has[key], m.stirred = true, true
-	delete(m.wants, key)
-	m.taker.End(m.now(), key, true)
-	for _, asker := range m.askers[key] {
-		m.tell(asker, key, wire.SiteNews_HAS)
-	}
-	delete(m.askers, key)
-}
-
-func (m *member) tell(asker *member, key wire.BlockKey, state wire.SiteNews_State) {
-	if !m.gone && !m.stalls {
-		has := m.pieces[key]
-		m.after(lanDelay, func() { asker.taker.Heard(m.now(), m.self.Name, key, state, has); asker.stirred = true })
+func (n *node) got(key wire.BlockKey, pieces Pieces) {
+	if n.Got(n.now(), key, pieces) {
+		n.act()
+		n.End(key, wire.SiteNote_HAS)
+		if n.has[key] = true; !n.unwell && len(n.has) == n.scenario.blocks {
+			n.unfinished--
+		}
 	}
 }
 
-func (m *member) bring(key wire.BlockKey) {
-	m.brought++
-	m.after(2*wanDelay, func() { m.send(&m.link, &m.down, wire.BlockSize, func() { m.got(key) }) })
-}
-
-func (m *member) asked(by *member, step Step) {
-	if m.self.Cache && !m.has[step.Key] && !m.wants[step.Key] {
-		m.wants[step.Key] = true
-		m.bring(step.Key)
-	}
-	switch {
-	case m.gone:
-		by.taker.Shun(m.self.Name, m.now().Add(time.Minute))
-	case m.has[step.Key]:
-		m.tell(by, step.Key, wire.SiteNews_HAS)
-	case step.Verb == Rely && !m.wants[step.Key]:
-		m.tell(by, step.Key, wire.SiteNews_DECLINES)
-	default:
-		m.askers[step.Key] = append(m.askers[step.Key], by)
-		m.tell(by, step.Key, wire.SiteNews_LACKS)
-	}
-}
-
-func (m *member) do(step Step) {
-	other := m.members[step.Source]
-	took := func(outcome Outcome) { m.taker.Took(m.now(), step, outcome); m.stirred = true }
-	switch step.Verb {
-	case Ask, Rely:
-		m.after(lanDelay, func() { other.asked(m, step) })
-	case Take:
-		m.after(lanDelay, func() {
-			if !other.giver.Begin(m.now(), m, step.Key) {
-				m.after(lanDelay, func() { took(Busy) })
-				return
-			}
-			m.send(&other.up, &m.down, step.Pieces.Count()*PieceBytes, func() {
-				m.after(lanDelay, func() { other.giver.End(m.now(), m, step.Key) })
-				if other.lies || other.gone {
-					took(Failed)
-					m.taker.Shun(step.Source, m.now().Add(time.Minute))
-					return
-				}
-				took(Came)
-				if m.pieces[step.Key] |= step.Pieces; m.pieces[step.Key] == PiecesOf(step.Size) {
-					m.got(step.Key)
-				}
-				for _, asker := range m.askers[step.Key] {
-					m.tell(asker, step.Key, wire.SiteNews_LACKS)
-				}
+// bring asks for the oldest block's pieces first, and for a share of what the site's link carries in a few round trips, as package pacer does.
+func (n *node) bring() {
+	window := int(5 * wanDelay / n.timeOf(PieceBytes, min(n.link.rate, n.down.rate)))
+	for _, key := range n.keys {
+		for n.unasked[key] != 0 && !n.has[key] && n.asked < max(window, 1) {
+			piece := n.unasked[key].run(max(window/5, 1), 0)
+			n.unasked[key], n.asked, n.entered = n.unasked[key]&^piece, n.asked+piece.Count(), n.entered+piece.Count()
+			n.later(n.cross(&n.up, messageBytes)/4+2*wanDelay, func() {
+				n.send(&n.link, n, piece.Count()*PieceBytes, func() { n.asked -= piece.Count(); n.got(key, piece); n.bring() })
 			})
-		})
+		}
+	}
+}
+
+func (n *node) hear(from *node, news *wire.SiteNews) {
+	for range news.Taken {
+		n.giver.End(n.now(), from)
+	}
+	for _, question := range n.Heard(n.now(), IDOf(from.self), news) {
+		key, state := KeyOf(question), wire.SiteNote_LACKS
+		if n.has[key] {
+			state = wire.SiteNote_HAS
+		} else if n.self.Cache {
+			n.Want(n.now(), Need{Key: key, Size: wire.BlockSize, Alone: true}, nil)
+		}
+		n.Answer(IDOf(from.self), key, state)
+	}
+}
+
+func (n *node) do(step Step) {
+	other := n.nodes[step.Peer.Name]
+	n.messages++
+	if other != nil && other.gone { // Without a word, so it is found out by its silence.
+		n.later(2*time.Second, func() { n.Gone(n.now(), step.Peer, time.Minute) })
+	}
+	switch step.Verb {
+	case Tell:
+		n.send(&n.up, other, messageBytes, func() { other.hear(n, step.News) })
+	case Take:
+		over := false
+		took := func(came bool) {
+			if !over {
+				n.Took(n.now(), step, came, !other.gone)
+			}
+			over = true
+		}
+		if other.unwell || other.stalls {
+			n.later(4*time.Second, func() { took(false) })
+		}
+		n.send(&n.up, other, messageBytes, func() { other.give(n, step, took) })
+	case Pass:
+		n.messages--
+		n.deliver(other, step, func(bool) { other.Streamed(n.now(), IDOf(n.self), step.Pieces) })
 	case Seek:
-		m.after(wanDelay, func() {
-			earlier := m.ledger.Seek(m.now(), &wire.SeekRequest{Hash: step.Key.Hash[:], Failed: step.Failed, Late: step.Late, Turn: step.Turn, Asker: m.self})
-			m.after(wanDelay, func() { m.taker.Sought(m.now(), step.Key, earlier); m.stirred = true })
-		})
-	case Yield:
-		m.after(wanDelay, func() {
-			m.ledger.Seek(m.now(), &wire.SeekRequest{Hash: step.Key.Hash[:], Turn: wire.SeekRequest_OVER, Asker: m.self})
+		step.Request.Asker = n.self
+		n.after(wanDelay, func() {
+			if answer := n.ledger.Seek(n.now(), step.Request, n.listening); step.Request.Turn != wire.SeekRequest_OVER {
+				n.later(wanDelay, func() { n.Sought(n.now(), step, answer) })
+			}
 		})
 	case Bring:
-		m.bring(step.Key)
-	case Drop, Blame:
+		n.unasked[step.Key] = step.Pieces
+		n.bring()
+	case Blame:
 	}
 }
 
-func (m *member) act() {
-	for ; m.begun < m.announced && len(m.wants) < m.window; m.begun++ {
-		m.wants[m.keys[m.begun]] = true
-		m.taker.Want(m.now(), Need{Key: m.keys[m.begun], Size: wire.BlockSize, Fresh: !m.old, First: !m.old && m.begun == 0}, m.near)
+func (n *node) give(to *node, step Step, took func(came bool)) {
+	if n.stalls {
+		return
 	}
-	for _, step := range m.taker.Next(m.now()) {
-		m.do(step)
+	n.giver.Add(&Gift[*node]{To: to, Begin: func() { n.deliver(to, step, took) }})
+}
+
+func (n *node) deliver(to *node, step Step, took func(came bool)) {
+	if wait := max(to.down.free, n.up.free) - n.elapsed; wait > 4*bufferTime { // As TCP would.
+		n.later(wait/2, func() { n.deliver(to, step, took) })
+		return
+	}
+	n.send(&n.up, to, step.Pieces.Count()*PieceBytes, func() {
+		if n.lies {
+			to.Shun(n.now(), IDOf(n.self), time.Hour)
+		} else {
+			to.got(step.Key, step.Pieces)
+		}
+		took(!n.lies)
+	})
+}
+
+func (n *node) act() {
+	for ; n.begun < n.announced && len(n.wants) < n.window; n.begun++ {
+		n.Want(n.now(), Need{Key: n.keys[n.begun], Size: wire.BlockSize, Fresh: !n.old, Share: !n.old, First: n.begun == 0}, n.near)
+	}
+	n.giver.Next(n.now(), n.Feeds(n.now()))
+	n.Load = n.giver.Load(n.now())
+	for _, step := range n.Next(n.now()) {
+		n.do(step)
 	}
 }
 
-func (o *office) join(name string, rate float64, gifts int) *member {
-	m := &member{
-		office: o, self: &wire.Source{Name: name}, giver: Giver[*member]{AtOnce: gifts}, up: pipe{rate: rate}, down: pipe{rate: rate},
-		pieces: map[wire.BlockKey]Pieces{}, has: map[wire.BlockKey]bool{}, wants: map[wire.BlockKey]bool{}, askers: map[wire.BlockKey][]*member{},
-	}
-	o.members[name] = m
-	return m
+func (n *node) tick() { n.later(Tick, n.tick) }
+
+func (o *office) join(name string, rate float64, gifts int) *node {
+	n := &node{office: o, self: &wire.Source{Name: name}, giver: Giver[*node]{AtOnce: gifts}, up: pipe{rate: rate}, down: pipe{rate: rate}, unasked: map[wire.BlockKey]Pieces{}, has: map[wire.BlockKey]bool{}}
+	n.MayPass = func(ID, uint64) bool { return !n.stalls }
+	n.Random.Seed(o.seed, uint64(len(o.nodes)))
+	n.later(time.Duration(n.Random.Uint64()%uint64(Tick)), n.tick)
+	o.nodes[name] = n
+	return n
 }
 
-func (o *office) staff(random *rand.Rand) (all []*member) {
-	var listening, caches []*wire.Source
+func (o *office) staff(random *rand.Rand) {
+	var caches []*wire.Source
 	if o.cacheRate > 0 {
 		cache := o.join("cache", o.cacheRate, CacheGifts)
-		cache.self.Cache, caches = true, append(caches, cache.self)
+		cache.self.Cache, cache.unwell, caches = true, true, append(caches, cache.self)
 	}
-	blockTime := time.Duration(float64(time.Second) * wire.BlockSize / gigabit * max(o.shrunk, 1))
-	lanes := uploadLanes
+	blockTime, lanes := o.timeOf(wire.BlockSize, gigabit), uploadLanes
 	if o.shrunk > 1 {
 		lanes = 1
 	}
-	for range o.scenario.members / o.offices {
-		m := o.join(fmt.Sprint("device", random.Uint64()), gigabit, DeviceGifts)
-		m.taker.Seed = len(all)
-		m.lies, m.stalls, m.idle = random.Float64() < o.liars, random.Float64() < o.stalling, o.wanting > 0 && random.Float64() > o.wanting
+	for range o.members {
+		n := o.join(fmt.Sprint("device", random.Uint64()), gigabit, DeviceGifts)
+		n.lies, n.stalls, n.idle = random.Float64() < o.liars, random.Float64() < o.stalling, o.wanting > 0 && random.Float64() > o.wanting
 		if random.Float64() < o.slow {
-			m.up.rate, m.down.rate, m.unwell = gigabit/10, gigabit/10, true
+			n.up.rate, n.down.rate, n.unwell = gigabit/10, gigabit/10, true
 		}
-		if random.Float64() < o.leavers { // Without a word, so the others find out by its silence.
-			m.unwell = true
-			o.after(time.Duration(random.Int64N(int64(blockTime)*int64(o.blocks))), func() {
-				m.gone = true
-				o.after(2*time.Second, func() {
-					for _, other := range all {
-						other.taker.Shun(m.self.Name, o.now().Add(time.Minute))
-						other.giver.Leave(m)
-					}
-				})
-			})
+		if random.Float64() < o.leavers {
+			n.unwell = true
+			o.after(time.Duration(random.Int64N(int64(blockTime)*int64(o.blocks))), func() { n.gone = true })
 		}
 		if !o.noNeighbours {
-			m.self.Address, listening = "here", append(listening, m.self)
+			n.self.Address, o.listening = "here", append(o.listening, n.self)
+		}
+		if n.idle {
+			continue
+		} else if !n.unwell {
+			o.unfinished++
 		}
 		for i := range o.blocks {
-			if o.old {
-				m.announced++
-			} else {
-				o.after(time.Duration((i/lanes+1)*lanes)*blockTime+2*wanDelay, func() { m.announced++; m.stirred = true })
+			at := time.Duration(random.Int64N(int64(time.Millisecond)))
+			if !o.old {
+				at += time.Duration((i/lanes+1)*lanes)*blockTime + 2*wanDelay
 			}
+			n.later(at, func() { n.announced++ })
 		}
-		all = append(all, m)
 	}
-	for _, m := range all {
-		m.near = append(Nearest(m.self.Name, listening, Degree), caches...)
+	for _, n := range o.nodes {
+		n.near = append(Neighbours(n.self.Name, o.listening), caches...)
 	}
-	return all
 }
 
 // run times a file from the first byte of its upload, at a gigabit.
-func (s scenario) run() (r result) {
-	random := rand.New(rand.NewPCG(s.seed, 0))
-	for range s.offices {
-		o := &office{scenario: s, members: map[string]*member{}, link: pipe{rate: gigabit}}
-		if s.siteRate > 0 {
-			o.link.rate = s.siteRate
-		}
-		for i := range s.blocks {
-			o.keys = append(o.keys, wire.BlockKey{Hash: wire.Sum(fmt.Append(nil, i))})
-		}
-		all := o.staff(random)
-		lacks := func(m *member) bool { return !m.idle && !m.unwell && len(m.has) < s.blocks }
-		for ; slices.ContainsFunc(all, lacks) && o.elapsed < 150*time.Second; o.elapsed += moment {
-			for o.moveBytes(); len(o.events) > 0 && o.events[0].at <= o.elapsed; {
-				heap.Pop(&o.events).(event).do()
-			}
-			for i, m := range all {
-				if !m.gone && !m.idle && (m.stirred || (o.elapsed+time.Duration(i)*moment)%Tick == 0) {
-					m.stirred = false
-					m.act()
-				}
-			}
-		}
-		r = result{max(r.last, o.elapsed), max(r.copies, float64(o.brought)/float64(s.blocks))}
+func (s scenario) run() result {
+	o := &office{scenario: s, nodes: map[string]*node{}, link: pipe{rate: cmp.Or(s.siteRate, gigabit)}}
+	for i := range s.blocks {
+		o.keys = append(o.keys, wire.BlockKey{Hash: wire.Sum(fmt.Append(nil, i))})
 	}
-	return r
+	for o.staff(rand.New(rand.NewPCG(s.seed, 0))); o.unfinished > 0 && o.elapsed < 150*time.Second; {
+		next := heap.Pop(&o.events).(event)
+		o.elapsed = next.at
+		next.do()
+	}
+	pieces := float64(s.blocks * BlockPieces)
+	return result{o.elapsed, float64(o.entered) / pieces, float64(o.messages) / pieces / float64(s.members), float64(o.overflowed) / float64(o.packets)}
 }

@@ -1,13 +1,10 @@
 package swarm
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/assert"
-
-	"vouch/internal/testbed/known"
 )
 
 // Times are the model's, so no machine changes them. The limits are for the test's small office, where one copy of 128 MiB takes 1.1 s.
@@ -29,12 +26,12 @@ var spreads = []struct {
 	{"cache", scenario{cacheRate: 10 * gigabit, noNeighbours: true}, 5 * time.Second, 1},
 	{"both", scenario{cacheRate: 10 * gigabit}, 3 * time.Second, 1},
 	{"both with all three", scenario{cacheRate: 10 * gigabit, liars: 0.05, leavers: 0.1, slow: 0.2}, 6 * time.Second, 1},
-	{"a 32nd", scenario{shrunk: 32}, 6 * time.Second, 1},
-	{"a 32nd with all three", scenario{shrunk: 32, liars: 0.05, leavers: 0.1, slow: 0.2}, 20 * time.Second, 2},
+	{"a 32nd", scenario{shrunk: 32}, 2600 * time.Millisecond, 1},
+	{"a 32nd with all three", scenario{shrunk: 32, liars: 0.05, leavers: 0.1, slow: 0.2}, 8 * time.Second, 1.5},
 }
 
-func (s scenario) of(offices, members, blocks int) scenario {
-	if s.offices, s.members, s.blocks, s.window = offices, members, blocks/int(max(s.shrunk, 1)), 64; s.old {
+func (s scenario) of(members, blocks int) scenario {
+	if s.members, s.blocks, s.window = members, blocks/int(max(s.shrunk, 1)), 64; s.old {
 		s.window = 8
 	}
 	return s
@@ -42,30 +39,24 @@ func (s scenario) of(offices, members, blocks int) scenario {
 
 func TestAFileEntersAnOfficeOnceAndSpreadsInTime(t *testing.T) {
 	for _, c := range spreads {
-		r := c.of(1, 32, 32).run()
-		assert.LessOrEqual(t, r.last, c.within, c.name)
-		assert.LessOrEqual(t, r.copies, c.copies, c.name)
+		t.Run(c.name, func(t *testing.T) {
+			t.Parallel()
+			r := c.of(32, 32).run()
+			assert.LessOrEqual(t, r.last, c.within)
+			assert.LessOrEqual(t, r.copies, c.copies)
+		})
 	}
 }
 
-func TestSlowMembersMakeNoSoundOneLateBehindAThinLink(t *testing.T) {
-	var fault error
-	for seed := range uint64(4) {
-		assert.Less(t, scenario{shrunk: 32, seed: seed}.of(1, 32, 32).run().last, 6*time.Second)
-		if last := (scenario{shrunk: 32, seed: seed, slow: 0.2}).of(1, 32, 32).run().last; last > 10*time.Second {
-			fault = fmt.Errorf("they took %v", last)
-		}
-	}
-	known.Fails(t, "they took", fault)
-}
-
-// BenchmarkAGibibyteTo500Members gives the figures of docs/deploy.md.
-func BenchmarkAGibibyteTo500Members(b *testing.B) {
+// BenchmarkAGibibyteToAnOffice gives the figures of docs/sizing.md.
+func BenchmarkAGibibyteToAnOffice(b *testing.B) {
 	for _, c := range spreads {
 		b.Run(c.name, func(b *testing.B) {
-			r := c.of(4, 500, 256).run()
+			r := c.of(125, 256).run()
 			b.ReportMetric(r.last.Seconds(), "s")
 			b.ReportMetric(r.copies, "copies")
+			b.ReportMetric(r.messages, "messages/piece")
+			b.ReportMetric(100*r.overflow, "%overflow")
 		})
 	}
 }

@@ -16,8 +16,8 @@ var (
 
 // What the devices and caches of a site ask of a gateway.
 var (
-	GatewaySources     = rpc.NewCall[SourcesRequest, Sources](510, "sources", identity.Device)
-	GatewaySeek        = rpc.NewCall[SeekRequest, Sources](511, "seek", identity.Device)
+	GatewaySources     = rpc.NewCall[SourcesRequest, Sources](1285, "sources", identity.Device)
+	GatewaySeek        = rpc.NewCall[SeekRequest, Sources](1280, "seek", identity.Device)
 	GatewayMember      = rpc.NewCall[MemberRequest, MemberReply](512, "check a member", identity.Device)
 	GatewayTellTraffic = rpc.NewCall[SiteTraffic, Empty](513, "tell of traffic", identity.Device)
 	GatewayCacheMember = rpc.NewCall[MemberRequest, MemberReply](515, "check a member for a cache", identity.Cache)
@@ -27,12 +27,12 @@ var (
 // What gateways ask each other for them.
 var (
 	TrackerSources = rpc.NewCall[SourcesRequest, Sources](517, "sources here", identity.Gateway)
-	TrackerSeek    = rpc.NewCall[SeekRequest, Sources](518, "seek here", identity.Gateway)
+	TrackerSeek    = rpc.NewCall[SeekRequest, Sources](1281, "seek here", identity.Gateway)
 )
 
 // What a device and its source say to each other.
 var (
-	SourceWant = rpc.NewPush[SiteWant](520, "want from a source", identity.Device)
-	SourceNews = rpc.NewPush[SiteNews](521, "news from a source", identity.Device, identity.Cache)
-	SourceGet  = rpc.NewCall[SiteWant, SitePieces](522, "get from a source", identity.Device).Bulk()
+	SourcePass = rpc.NewPush[SitePieces](1282, "pieces passed on", identity.Device).Bulk()
+	SourceNews = rpc.NewPush[SiteNews](1283, "news from a source", identity.Device, identity.Cache)
+	SourceGet  = rpc.NewCall[SiteWant, SitePieces](1284, "get from a source", identity.Device).Bulk()
 )

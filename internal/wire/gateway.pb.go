@@ -35,7 +35,7 @@ type HelloRequest struct {
 	Instance              uint64                 `protobuf:"fixed64,91,opt,name=instance,proto3" json:"instance,omitempty"`                                                      // Differs among copies of one state directory. Zero if unknown.
 	RestrictionsSignature []byte                 `protobuf:"bytes,92,opt,name=restrictions_signature,json=restrictionsSignature,proto3" json:"restrictions_signature,omitempty"` // Of those restrictions, which tells them from any others.
 	Address               string                 `protobuf:"bytes,200,opt,name=address,proto3" json:"address,omitempty"`                                                         // The device's own IP address on this connection.
-	Listening             string                 `protobuf:"bytes,201,opt,name=listening,proto3" json:"listening,omitempty"`                                                     // Where its neighbours reach it, if anywhere.
+	Listening             string                 `protobuf:"bytes,95,opt,name=listening,proto3" json:"listening,omitempty"`                                                      // Where its neighbours reach it, if anywhere.
 	TellsHeld             bool                   `protobuf:"varint,160,opt,name=tells_held,json=tellsHeld,proto3" json:"tells_held,omitempty"`                                   // It tells of the files that it holds.
 	Offers                bool                   `protobuf:"varint,170,opt,name=offers,proto3" json:"offers,omitempty"`                                                          // Only the seventh release reads it, and then expects offers of that release's kind. Leave it unset.
 	unknownFields         protoimpl.UnknownFields
@@ -1179,6 +1179,7 @@ type Incoming struct {
 	Hash          []byte                 `protobuf:"bytes,4,opt,name=hash,proto3" json:"hash,omitempty"`
 	Size          uint32                 `protobuf:"varint,5,opt,name=size,proto3" json:"size,omitempty"`
 	Device        string                 `protobuf:"bytes,6,opt,name=device,proto3" json:"device,omitempty"`
+	Compressed    bool                   `protobuf:"varint,95,opt,name=compressed,proto3" json:"compressed,omitempty"` // So it travels only whole.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1255,6 +1256,13 @@ func (x *Incoming) GetDevice() string {
 	return ""
 }
 
+func (x *Incoming) GetCompressed() bool {
+	if x != nil {
+		return x.Compressed
+	}
+	return false
+}
+
 type GetBlockRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Folder        uint64                 `protobuf:"varint,1,opt,name=folder,proto3" json:"folder,omitempty"`
@@ -1262,6 +1270,7 @@ type GetBlockRequest struct {
 	Background    bool                   `protobuf:"varint,3,opt,name=background,proto3" json:"background,omitempty"` // Catch-up and repair give way to live saves.
 	Base          []byte                 `protobuf:"bytes,4,opt,name=base,proto3" json:"base,omitempty"`              // A block that the device holds. The reply may be a patch to it.
 	Size          uint32                 `protobuf:"varint,5,opt,name=size,proto3" json:"size,omitempty"`             // The block's length, which spares a small one a bulk connection. Zero if unknown.
+	Part          *Range                 `protobuf:"bytes,95,opt,name=part,proto3" json:"part,omitempty"`             // Whole leaves, as in package blocktree. A patch or a compressed block comes whole all the same.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1329,6 +1338,13 @@ func (x *GetBlockRequest) GetSize() uint32 {
 		return x.Size
 	}
 	return 0
+}
+
+func (x *GetBlockRequest) GetPart() *Range {
+	if x != nil {
+		return x.Part
+	}
+	return nil
 }
 
 // Wanted names blocks that have no good copy on a server.
@@ -2523,7 +2539,7 @@ var File_gateway_proto protoreflect.FileDescriptor
 
 const file_gateway_proto_rawDesc = "" +
 	"\n" +
-	"\rgateway.proto\x12\x05vouch\x1a\vmodel.proto\x1a\vlocks.proto\x1a\rcontrol.proto\x1a\vsites.proto\x1a\vhomes.proto\"\xf0\x02\n" +
+	"\rgateway.proto\x12\x05vouch\x1a\vmodel.proto\x1a\vlocks.proto\x1a\rcontrol.proto\x1a\vsites.proto\x1a\vhomes.proto\"\xf7\x02\n" +
 	"\fHelloRequest\x12\x14\n" +
 	"\x05build\x18\x01 \x01(\tR\x05build\x12\x16\n" +
 	"\x06narrow\x18\x02 \x01(\bR\x06narrow\x12\x14\n" +
@@ -2532,12 +2548,12 @@ const file_gateway_proto_rawDesc = "" +
 	"\x0frestrictions_of\x18Z \x01(\x04H\x00R\x0erestrictionsOf\x88\x01\x01\x12\x1a\n" +
 	"\binstance\x18[ \x01(\x06R\binstance\x125\n" +
 	"\x16restrictions_signature\x18\\ \x01(\fR\x15restrictionsSignature\x12\x19\n" +
-	"\aaddress\x18\xc8\x01 \x01(\tR\aaddress\x12\x1d\n" +
-	"\tlistening\x18\xc9\x01 \x01(\tR\tlistening\x12\x1e\n" +
+	"\aaddress\x18\xc8\x01 \x01(\tR\aaddress\x12\x1c\n" +
+	"\tlistening\x18_ \x01(\tR\tlistening\x12\x1e\n" +
 	"\n" +
 	"tells_held\x18\xa0\x01 \x01(\bR\ttellsHeld\x12\x17\n" +
 	"\x06offers\x18\xaa\x01 \x01(\bR\x06offersB\x12\n" +
-	"\x10_restrictions_of\"S\n" +
+	"\x10_restrictions_ofJ\x06\b\xc9\x01\x10\xca\x01\"S\n" +
 	"\vTwinRequest\x12\x16\n" +
 	"\x06device\x18\x01 \x01(\tR\x06device\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x1a\n" +
@@ -2627,14 +2643,17 @@ const file_gateway_proto_rawDesc = "" +
 	"\x06folder\x18\x01 \x01(\x04R\x06folder\x12$\n" +
 	"\x06blocks\x18\x02 \x03(\v2\f.vouch.BlockR\x06blocks\x12\x16\n" +
 	"\x06upload\x18\x03 \x01(\x06R\x06upload\x12\x14\n" +
-	"\x05index\x18\x04 \x01(\rR\x05index\"\x90\x01\n" +
+	"\x05index\x18\x04 \x01(\rR\x05index\"\xb0\x01\n" +
 	"\bIncoming\x12\x16\n" +
 	"\x06folder\x18\x01 \x01(\x04R\x06folder\x12\x16\n" +
 	"\x06upload\x18\x02 \x01(\x06R\x06upload\x12\x14\n" +
 	"\x05index\x18\x03 \x01(\rR\x05index\x12\x12\n" +
 	"\x04hash\x18\x04 \x01(\fR\x04hash\x12\x12\n" +
 	"\x04size\x18\x05 \x01(\rR\x04size\x12\x16\n" +
-	"\x06device\x18\x06 \x01(\tR\x06device\"\x85\x01\n" +
+	"\x06device\x18\x06 \x01(\tR\x06device\x12\x1e\n" +
+	"\n" +
+	"compressed\x18_ \x01(\bR\n" +
+	"compressed\"\xa7\x01\n" +
 	"\x0fGetBlockRequest\x12\x16\n" +
 	"\x06folder\x18\x01 \x01(\x04R\x06folder\x12\x12\n" +
 	"\x04hash\x18\x02 \x01(\fR\x04hash\x12\x1e\n" +
@@ -2642,7 +2661,8 @@ const file_gateway_proto_rawDesc = "" +
 	"background\x18\x03 \x01(\bR\n" +
 	"background\x12\x12\n" +
 	"\x04base\x18\x04 \x01(\fR\x04base\x12\x12\n" +
-	"\x04size\x18\x05 \x01(\rR\x04size\"8\n" +
+	"\x04size\x18\x05 \x01(\rR\x04size\x12 \n" +
+	"\x04part\x18_ \x01(\v2\f.vouch.RangeR\x04part\"8\n" +
 	"\x06Wanted\x12\x16\n" +
 	"\x06folder\x18\x01 \x01(\x04R\x06folder\x12\x16\n" +
 	"\x06hashes\x18\x02 \x01(\fR\x06hashes\":\n" +
@@ -2802,8 +2822,9 @@ var file_gateway_proto_goTypes = []any{
 	(*LockNews)(nil),            // 43: vouch.LockNews
 	(*Op)(nil),                  // 44: vouch.Op
 	(*Outcome)(nil),             // 45: vouch.Outcome
-	(*HomeReport)(nil),          // 46: vouch.HomeReport
-	(*Sighting)(nil),            // 47: vouch.Sighting
+	(*Range)(nil),               // 46: vouch.Range
+	(*HomeReport)(nil),          // 47: vouch.HomeReport
+	(*Sighting)(nil),            // 48: vouch.Sighting
 }
 var file_gateway_proto_depIdxs = []int32{
 	34, // 0: vouch.Welcome.grants:type_name -> vouch.Grant
@@ -2824,21 +2845,22 @@ var file_gateway_proto_depIdxs = []int32{
 	33, // 15: vouch.CommitRequest.brake_used:type_name -> vouch.CommitRequest.BrakeUsedEntry
 	45, // 16: vouch.CommitReply.outcomes:type_name -> vouch.Outcome
 	42, // 17: vouch.PutBlockRequest.blocks:type_name -> vouch.Block
-	42, // 18: vouch.Relay.blocks:type_name -> vouch.Block
-	14, // 19: vouch.Relay.incoming:type_name -> vouch.Incoming
-	42, // 20: vouch.Carry.blocks:type_name -> vouch.Block
-	46, // 21: vouch.Standing.report:type_name -> vouch.HomeReport
-	28, // 22: vouch.GatewayStats.behind:type_name -> vouch.ConnectedDevice
-	28, // 23: vouch.GatewayStats.asked:type_name -> vouch.ConnectedDevice
-	47, // 24: vouch.GatewayStats.sighted:type_name -> vouch.Sighting
-	30, // 25: vouch.GatewayStats.commit_latency:type_name -> vouch.Histogram
-	25, // 26: vouch.GatewayStats.timed:type_name -> vouch.TimedSave
-	24, // 27: vouch.GatewayStats.peak:type_name -> vouch.Peak
-	28, // [28:28] is the sub-list for method output_type
-	28, // [28:28] is the sub-list for method input_type
-	28, // [28:28] is the sub-list for extension type_name
-	28, // [28:28] is the sub-list for extension extendee
-	0,  // [0:28] is the sub-list for field type_name
+	46, // 18: vouch.GetBlockRequest.part:type_name -> vouch.Range
+	42, // 19: vouch.Relay.blocks:type_name -> vouch.Block
+	14, // 20: vouch.Relay.incoming:type_name -> vouch.Incoming
+	42, // 21: vouch.Carry.blocks:type_name -> vouch.Block
+	47, // 22: vouch.Standing.report:type_name -> vouch.HomeReport
+	28, // 23: vouch.GatewayStats.behind:type_name -> vouch.ConnectedDevice
+	28, // 24: vouch.GatewayStats.asked:type_name -> vouch.ConnectedDevice
+	48, // 25: vouch.GatewayStats.sighted:type_name -> vouch.Sighting
+	30, // 26: vouch.GatewayStats.commit_latency:type_name -> vouch.Histogram
+	25, // 27: vouch.GatewayStats.timed:type_name -> vouch.TimedSave
+	24, // 28: vouch.GatewayStats.peak:type_name -> vouch.Peak
+	29, // [29:29] is the sub-list for method output_type
+	29, // [29:29] is the sub-list for method input_type
+	29, // [29:29] is the sub-list for extension type_name
+	29, // [29:29] is the sub-list for extension extendee
+	0,  // [0:29] is the sub-list for field type_name
 }
 
 func init() { file_gateway_proto_init() }

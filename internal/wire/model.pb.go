@@ -1439,6 +1439,8 @@ type Block struct {
 	Data          []byte                 `protobuf:"bytes,2,opt,name=data,proto3" json:"data,omitempty"`              // The block, or the patch's ranges joined together.
 	Compressed    bool                   `protobuf:"varint,3,opt,name=compressed,proto3" json:"compressed,omitempty"` // data is a zstd frame.
 	Patch         *Patch                 `protobuf:"bytes,4,opt,name=patch,proto3" json:"patch,omitempty"`
+	Proof         []byte                 `protobuf:"bytes,95,opt,name=proof,proto3" json:"proof,omitempty"`                  // If set, data is only the part that a GetBlockRequest named.
+	SentNs        int64                  `protobuf:"varint,96,opt,name=sent_ns,json=sentNs,proto3" json:"sent_ns,omitempty"` // When a part left, by the gateway's clock.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1499,6 +1501,20 @@ func (x *Block) GetPatch() *Patch {
 		return x.Patch
 	}
 	return nil
+}
+
+func (x *Block) GetProof() []byte {
+	if x != nil {
+		return x.Proof
+	}
+	return nil
+}
+
+func (x *Block) GetSentNs() int64 {
+	if x != nil {
+		return x.SentNs
+	}
+	return 0
 }
 
 // Patch makes a block from `base`: cut or zero-extend it to `size`, then
@@ -1850,14 +1866,16 @@ const file_model_proto_rawDesc = "" +
 	"\x06Cursor\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\fR\brevision\x12\x17\n" +
-	"\atime_ns\x18\x03 \x01(\x10R\x06timeNs\"s\n" +
+	"\atime_ns\x18\x03 \x01(\x10R\x06timeNs\"\xa2\x01\n" +
 	"\x05Block\x12\x12\n" +
 	"\x04hash\x18\x01 \x01(\fR\x04hash\x12\x12\n" +
 	"\x04data\x18\x02 \x01(\fR\x04data\x12\x1e\n" +
 	"\n" +
 	"compressed\x18\x03 \x01(\bR\n" +
 	"compressed\x12\"\n" +
-	"\x05patch\x18\x04 \x01(\v2\f.vouch.PatchR\x05patch\"U\n" +
+	"\x05patch\x18\x04 \x01(\v2\f.vouch.PatchR\x05patch\x12\x14\n" +
+	"\x05proof\x18_ \x01(\fR\x05proof\x12\x17\n" +
+	"\asent_ns\x18` \x01(\x03R\x06sentNs\"U\n" +
 	"\x05Patch\x12\x12\n" +
 	"\x04base\x18\x01 \x01(\fR\x04base\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\rR\x04size\x12$\n" +

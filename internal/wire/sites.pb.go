@@ -76,56 +76,59 @@ func (SeekRequest_Turn) EnumDescriptor() ([]byte, []int) {
 	return file_sites_proto_rawDescGZIP(), []int{8, 0}
 }
 
-type SiteNews_State int32
+type SiteNote_State int32
 
 const (
-	SiteNews_LACKS    SiteNews_State = 0
-	SiteNews_HAS      SiteNews_State = 1
-	SiteNews_DECLINES SiteNews_State = 2 // It is not going to give the block.
-	SiteNews_PATCHED  SiteNews_State = 3 // The servers sent a small patch instead.
+	SiteNote_LACKS    SiteNote_State = 0 // And is not getting it.
+	SiteNote_HAS      SiteNote_State = 1
+	SiteNote_DECLINES SiteNote_State = 2 // It is not going to give the block.
+	SiteNote_PATCHED  SiteNote_State = 3 // The servers sent a small patch instead.
+	SiteNote_WANTS    SiteNote_State = 4 // And so wants news of it, now and later.
 )
 
-// Enum value maps for SiteNews_State.
+// Enum value maps for SiteNote_State.
 var (
-	SiteNews_State_name = map[int32]string{
+	SiteNote_State_name = map[int32]string{
 		0: "LACKS",
 		1: "HAS",
 		2: "DECLINES",
 		3: "PATCHED",
+		4: "WANTS",
 	}
-	SiteNews_State_value = map[string]int32{
+	SiteNote_State_value = map[string]int32{
 		"LACKS":    0,
 		"HAS":      1,
 		"DECLINES": 2,
 		"PATCHED":  3,
+		"WANTS":    4,
 	}
 )
 
-func (x SiteNews_State) Enum() *SiteNews_State {
-	p := new(SiteNews_State)
+func (x SiteNote_State) Enum() *SiteNote_State {
+	p := new(SiteNote_State)
 	*p = x
 	return p
 }
 
-func (x SiteNews_State) String() string {
+func (x SiteNote_State) String() string {
 	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
 }
 
-func (SiteNews_State) Descriptor() protoreflect.EnumDescriptor {
+func (SiteNote_State) Descriptor() protoreflect.EnumDescriptor {
 	return file_sites_proto_enumTypes[1].Descriptor()
 }
 
-func (SiteNews_State) Type() protoreflect.EnumType {
+func (SiteNote_State) Type() protoreflect.EnumType {
 	return &file_sites_proto_enumTypes[1]
 }
 
-func (x SiteNews_State) Number() protoreflect.EnumNumber {
+func (x SiteNote_State) Number() protoreflect.EnumNumber {
 	return protoreflect.EnumNumber(x)
 }
 
-// Deprecated: Use SiteNews_State.Descriptor instead.
-func (SiteNews_State) EnumDescriptor() ([]byte, []int) {
-	return file_sites_proto_rawDescGZIP(), []int{16, 0}
+// Deprecated: Use SiteNote_State.Descriptor instead.
+func (SiteNote_State) EnumDescriptor() ([]byte, []int) {
+	return file_sites_proto_rawDescGZIP(), []int{17, 0}
 }
 
 type Site struct {
@@ -437,6 +440,8 @@ type Source struct {
 	Address       string                 `protobuf:"bytes,3,opt,name=address,proto3" json:"address,omitempty"` // Empty for a device that does not listen.
 	Site          string                 `protobuf:"bytes,4,opt,name=site,proto3" json:"site,omitempty"`
 	Cache         bool                   `protobuf:"varint,5,opt,name=cache,proto3" json:"cache,omitempty"`
+	Calls         bool                   `protobuf:"varint,6,opt,name=calls,proto3" json:"calls,omitempty"`    // It is to call the asker about a new block, and not the other way round.
+	Stripe        uint64                 `protobuf:"fixed64,7,opt,name=stripe,proto3" json:"stripe,omitempty"` // The pieces that it is to pass on to the asker as they come.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -506,11 +511,26 @@ func (x *Source) GetCache() bool {
 	return false
 }
 
+func (x *Source) GetCalls() bool {
+	if x != nil {
+		return x.Calls
+	}
+	return false
+}
+
+func (x *Source) GetStripe() uint64 {
+	if x != nil {
+		return x.Stripe
+	}
+	return 0
+}
+
 type Sources struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	All           []*Source              `protobuf:"bytes,1,rep,name=all,proto3" json:"all,omitempty"`
 	Members       uint32                 `protobuf:"varint,2,opt,name=members,proto3" json:"members,omitempty"`             // How many of the folder's listen in the site, named or not.
 	WaitMs        uint32                 `protobuf:"varint,3,opt,name=wait_ms,json=waitMs,proto3" json:"wait_ms,omitempty"` // The site's link is in use, so the block is to be sought again after this long.
+	Bring         uint64                 `protobuf:"fixed64,4,opt,name=bring,proto3" json:"bring,omitempty"`                // The pieces that the asker is to fetch from the servers.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -566,6 +586,13 @@ func (x *Sources) GetWaitMs() uint32 {
 	return 0
 }
 
+func (x *Sources) GetBring() uint64 {
+	if x != nil {
+		return x.Bring
+	}
+	return 0
+}
+
 type SourcesRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Folder        uint64                 `protobuf:"varint,1,opt,name=folder,proto3" json:"folder,omitempty"`
@@ -610,7 +637,7 @@ func (x *SourcesRequest) GetFolder() uint64 {
 	return 0
 }
 
-// SeekRequest asks who in the site began to get a block earlier. If the answer is nobody, the asker is to fetch it from the servers.
+// SeekRequest asks who in the site began to get a block earlier, and which of its pieces nobody is bringing in.
 type SeekRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Folder        uint64                 `protobuf:"varint,1,opt,name=folder,proto3" json:"folder,omitempty"`
@@ -619,6 +646,11 @@ type SeekRequest struct {
 	Late          bool                   `protobuf:"varint,4,opt,name=late,proto3" json:"late,omitempty"`    // It has waited for long.
 	Asker         *Source                `protobuf:"bytes,5,opt,name=asker,proto3" json:"asker,omitempty"`   // The gateway fills this in.
 	Turn          SeekRequest_Turn       `protobuf:"varint,6,opt,name=turn,proto3,enum=vouch.SeekRequest_Turn" json:"turn,omitempty"`
+	Lacking       uint64                 `protobuf:"fixed64,7,opt,name=lacking,proto3" json:"lacking,omitempty"`             // The pieces that no source offers it: a bit for each, as in package swarm.
+	Share         bool                   `protobuf:"varint,8,opt,name=share,proto3" json:"share,omitempty"`                  // It would bring in only some, since others are asking too.
+	Known         []string               `protobuf:"bytes,9,rep,name=known,proto3" json:"known,omitempty"`                   // Its sources, and others that it has a connection to.
+	Unfit         bool                   `protobuf:"varint,10,opt,name=unfit,proto3" json:"unfit,omitempty"`                 // It is in no state to pass a stream on, or has given up its turn.
+	PaceNs        int64                  `protobuf:"varint,11,opt,name=pace_ns,json=paceNs,proto3" json:"pace_ns,omitempty"` // About what its own link takes for a piece. Zero if unknown.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -693,6 +725,41 @@ func (x *SeekRequest) GetTurn() SeekRequest_Turn {
 		return x.Turn
 	}
 	return SeekRequest_NONE
+}
+
+func (x *SeekRequest) GetLacking() uint64 {
+	if x != nil {
+		return x.Lacking
+	}
+	return 0
+}
+
+func (x *SeekRequest) GetShare() bool {
+	if x != nil {
+		return x.Share
+	}
+	return false
+}
+
+func (x *SeekRequest) GetKnown() []string {
+	if x != nil {
+		return x.Known
+	}
+	return nil
+}
+
+func (x *SeekRequest) GetUnfit() bool {
+	if x != nil {
+		return x.Unfit
+	}
+	return false
+}
+
+func (x *SeekRequest) GetPaceNs() int64 {
+	if x != nil {
+		return x.PaceNs
+	}
+	return 0
 }
 
 // MemberRequest asks whether the holder of a key may read a folder.
@@ -806,6 +873,7 @@ type CacheRequest struct {
 	Member        *MemberRequest         `protobuf:"bytes,1,opt,name=member,proto3" json:"member,omitempty"`
 	Hash          []byte                 `protobuf:"bytes,2,opt,name=hash,proto3" json:"hash,omitempty"`
 	Size          uint32                 `protobuf:"varint,3,opt,name=size,proto3" json:"size,omitempty"`
+	Part          *Range                 `protobuf:"bytes,4,opt,name=part,proto3" json:"part,omitempty"` // As in GetBlockRequest.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -859,6 +927,13 @@ func (x *CacheRequest) GetSize() uint32 {
 		return x.Size
 	}
 	return 0
+}
+
+func (x *CacheRequest) GetPart() *Range {
+	if x != nil {
+		return x.Part
+	}
+	return nil
 }
 
 // CacheCollection has a cache drop the blocks that no retained revision names.
@@ -982,15 +1057,13 @@ func (x *CacheStatus) GetDamaged() uint64 {
 	return 0
 }
 
-// SiteWant asks a source for news of a block, now and later.
+// SiteWant asks a source for pieces of a block. Each run of them comes as one part.
 type SiteWant struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Folder        uint64                 `protobuf:"varint,1,opt,name=folder,proto3" json:"folder,omitempty"`
 	Hash          []byte                 `protobuf:"bytes,2,opt,name=hash,proto3" json:"hash,omitempty"`
 	Size          uint32                 `protobuf:"varint,3,opt,name=size,proto3" json:"size,omitempty"`
-	ReliedOn      bool                   `protobuf:"varint,4,opt,name=relied_on,json=reliedOn,proto3" json:"relied_on,omitempty"` // The asker was told that this source is getting the block.
-	Ended         bool                   `protobuf:"varint,5,opt,name=ended,proto3" json:"ended,omitempty"`                       // It needs the block no longer.
-	Pieces        uint32                 `protobuf:"varint,6,opt,name=pieces,proto3" json:"pieces,omitempty"`                     // To get: a bit for each, as in package swarm. In a push, such a get is over, and nothing is asked.
+	Pieces        uint64                 `protobuf:"fixed64,4,opt,name=pieces,proto3" json:"pieces,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1046,21 +1119,7 @@ func (x *SiteWant) GetSize() uint32 {
 	return 0
 }
 
-func (x *SiteWant) GetReliedOn() bool {
-	if x != nil {
-		return x.ReliedOn
-	}
-	return false
-}
-
-func (x *SiteWant) GetEnded() bool {
-	if x != nil {
-		return x.Ended
-	}
-	return false
-}
-
-func (x *SiteWant) GetPieces() uint32 {
+func (x *SiteWant) GetPieces() uint64 {
 	if x != nil {
 		return x.Pieces
 	}
@@ -1070,6 +1129,7 @@ func (x *SiteWant) GetPieces() uint32 {
 type SitePieces struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	All           []*Part                `protobuf:"bytes,1,rep,name=all,proto3" json:"all,omitempty"`
+	Of            *SiteWant              `protobuf:"bytes,2,opt,name=of,proto3" json:"of,omitempty"` // Set in a push.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1111,12 +1171,19 @@ func (x *SitePieces) GetAll() []*Part {
 	return nil
 }
 
+func (x *SitePieces) GetOf() *SiteWant {
+	if x != nil {
+		return x.Of
+	}
+	return nil
+}
+
+// SiteNews goes either way between a device and its source.
 type SiteNews struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Folder        uint64                 `protobuf:"varint,1,opt,name=folder,proto3" json:"folder,omitempty"`
-	Hash          []byte                 `protobuf:"bytes,2,opt,name=hash,proto3" json:"hash,omitempty"`
-	State         SiteNews_State         `protobuf:"varint,3,opt,name=state,proto3,enum=vouch.SiteNews_State" json:"state,omitempty"`
-	Pieces        uint32                 `protobuf:"varint,4,opt,name=pieces,proto3" json:"pieces,omitempty"` // Those that it has of a block that it lacks.
+	Notes         []*SiteNote            `protobuf:"bytes,1,rep,name=notes,proto3" json:"notes,omitempty"`
+	Taken         uint32                 `protobuf:"varint,2,opt,name=taken,proto3" json:"taken,omitempty"` // How many more of the other's gifts have arrived.
+	Load          uint32                 `protobuf:"varint,3,opt,name=load,proto3" json:"load,omitempty"`   // How many gifts it owes.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1151,30 +1218,116 @@ func (*SiteNews) Descriptor() ([]byte, []int) {
 	return file_sites_proto_rawDescGZIP(), []int{16}
 }
 
-func (x *SiteNews) GetFolder() uint64 {
+func (x *SiteNews) GetNotes() []*SiteNote {
+	if x != nil {
+		return x.Notes
+	}
+	return nil
+}
+
+func (x *SiteNews) GetTaken() uint32 {
+	if x != nil {
+		return x.Taken
+	}
+	return 0
+}
+
+func (x *SiteNews) GetLoad() uint32 {
+	if x != nil {
+		return x.Load
+	}
+	return 0
+}
+
+// SiteNote is where its sender stands on a block.
+type SiteNote struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Folder        uint64                 `protobuf:"varint,1,opt,name=folder,proto3" json:"folder,omitempty"`
+	Hash          []byte                 `protobuf:"bytes,2,opt,name=hash,proto3" json:"hash,omitempty"`
+	Size          uint32                 `protobuf:"varint,3,opt,name=size,proto3" json:"size,omitempty"`
+	State         SiteNote_State         `protobuf:"varint,4,opt,name=state,proto3,enum=vouch.SiteNote_State" json:"state,omitempty"`
+	Pieces        uint64                 `protobuf:"fixed64,5,opt,name=pieces,proto3" json:"pieces,omitempty"` // Those that it has of a block that it wants.
+	Stripe        uint64                 `protobuf:"fixed64,6,opt,name=stripe,proto3" json:"stripe,omitempty"` // Those that it would be sent unasked, as soon as the other has them.
+	Coming        uint64                 `protobuf:"fixed64,7,opt,name=coming,proto3" json:"coming,omitempty"` // Those that it expects anyway, and so is in no hurry to hear of.
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SiteNote) Reset() {
+	*x = SiteNote{}
+	mi := &file_sites_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SiteNote) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SiteNote) ProtoMessage() {}
+
+func (x *SiteNote) ProtoReflect() protoreflect.Message {
+	mi := &file_sites_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SiteNote.ProtoReflect.Descriptor instead.
+func (*SiteNote) Descriptor() ([]byte, []int) {
+	return file_sites_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *SiteNote) GetFolder() uint64 {
 	if x != nil {
 		return x.Folder
 	}
 	return 0
 }
 
-func (x *SiteNews) GetHash() []byte {
+func (x *SiteNote) GetHash() []byte {
 	if x != nil {
 		return x.Hash
 	}
 	return nil
 }
 
-func (x *SiteNews) GetState() SiteNews_State {
+func (x *SiteNote) GetSize() uint32 {
+	if x != nil {
+		return x.Size
+	}
+	return 0
+}
+
+func (x *SiteNote) GetState() SiteNote_State {
 	if x != nil {
 		return x.State
 	}
-	return SiteNews_LACKS
+	return SiteNote_LACKS
 }
 
-func (x *SiteNews) GetPieces() uint32 {
+func (x *SiteNote) GetPieces() uint64 {
 	if x != nil {
 		return x.Pieces
+	}
+	return 0
+}
+
+func (x *SiteNote) GetStripe() uint64 {
+	if x != nil {
+		return x.Stripe
+	}
+	return 0
+}
+
+func (x *SiteNote) GetComing() uint64 {
+	if x != nil {
+		return x.Coming
 	}
 	return 0
 }
@@ -1192,7 +1345,7 @@ type SiteTraffic struct {
 
 func (x *SiteTraffic) Reset() {
 	*x = SiteTraffic{}
-	mi := &file_sites_proto_msgTypes[17]
+	mi := &file_sites_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1204,7 +1357,7 @@ func (x *SiteTraffic) String() string {
 func (*SiteTraffic) ProtoMessage() {}
 
 func (x *SiteTraffic) ProtoReflect() protoreflect.Message {
-	mi := &file_sites_proto_msgTypes[17]
+	mi := &file_sites_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1217,7 +1370,7 @@ func (x *SiteTraffic) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SiteTraffic.ProtoReflect.Descriptor instead.
 func (*SiteTraffic) Descriptor() ([]byte, []int) {
-	return file_sites_proto_rawDescGZIP(), []int{17}
+	return file_sites_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *SiteTraffic) GetFromServers() uint64 {
@@ -1259,7 +1412,7 @@ type SourceFaults struct {
 
 func (x *SourceFaults) Reset() {
 	*x = SourceFaults{}
-	mi := &file_sites_proto_msgTypes[18]
+	mi := &file_sites_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1271,7 +1424,7 @@ func (x *SourceFaults) String() string {
 func (*SourceFaults) ProtoMessage() {}
 
 func (x *SourceFaults) ProtoReflect() protoreflect.Message {
-	mi := &file_sites_proto_msgTypes[18]
+	mi := &file_sites_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1284,7 +1437,7 @@ func (x *SourceFaults) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SourceFaults.ProtoReflect.Descriptor instead.
 func (*SourceFaults) Descriptor() ([]byte, []int) {
-	return file_sites_proto_rawDescGZIP(), []int{18}
+	return file_sites_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *SourceFaults) GetWrong() uint64 {
@@ -1317,7 +1470,7 @@ type SitesTraffic struct {
 
 func (x *SitesTraffic) Reset() {
 	*x = SitesTraffic{}
-	mi := &file_sites_proto_msgTypes[19]
+	mi := &file_sites_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1329,7 +1482,7 @@ func (x *SitesTraffic) String() string {
 func (*SitesTraffic) ProtoMessage() {}
 
 func (x *SitesTraffic) ProtoReflect() protoreflect.Message {
-	mi := &file_sites_proto_msgTypes[19]
+	mi := &file_sites_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1342,7 +1495,7 @@ func (x *SitesTraffic) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SitesTraffic.ProtoReflect.Descriptor instead.
 func (*SitesTraffic) Descriptor() ([]byte, []int) {
-	return file_sites_proto_rawDescGZIP(), []int{19}
+	return file_sites_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *SitesTraffic) GetSites() map[string]*SiteTraffic {
@@ -1356,7 +1509,7 @@ var File_sites_proto protoreflect.FileDescriptor
 
 const file_sites_proto_rawDesc = "" +
 	"\n" +
-	"\vsites.proto\x12\x05vouch\x1a\vparts.proto\"m\n" +
+	"\vsites.proto\x12\x05vouch\x1a\vmodel.proto\x1a\vparts.proto\"m\n" +
 	"\x04Site\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\asubnets\x18\x02 \x03(\tR\asubnets\x12#\n" +
@@ -1378,26 +1531,35 @@ const file_sites_proto_rawDesc = "" +
 	"ListedSite\x12\x1f\n" +
 	"\x04site\x18\x01 \x01(\v2\v.vouch.SiteR\x04site\x12\x1a\n" +
 	"\bassigned\x18\x02 \x03(\tR\bassigned\x12\x12\n" +
-	"\x04more\x18\x03 \x01(\bR\x04more\"r\n" +
+	"\x04more\x18\x03 \x01(\bR\x04more\"\xa0\x01\n" +
 	"\x06Source\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x18\n" +
 	"\aaddress\x18\x03 \x01(\tR\aaddress\x12\x12\n" +
 	"\x04site\x18\x04 \x01(\tR\x04site\x12\x14\n" +
-	"\x05cache\x18\x05 \x01(\bR\x05cache\"]\n" +
+	"\x05cache\x18\x05 \x01(\bR\x05cache\x12\x14\n" +
+	"\x05calls\x18\x06 \x01(\bR\x05calls\x12\x16\n" +
+	"\x06stripe\x18\a \x01(\x06R\x06stripe\"s\n" +
 	"\aSources\x12\x1f\n" +
 	"\x03all\x18\x01 \x03(\v2\r.vouch.SourceR\x03all\x12\x18\n" +
 	"\amembers\x18\x02 \x01(\rR\amembers\x12\x17\n" +
-	"\await_ms\x18\x03 \x01(\rR\x06waitMs\"(\n" +
+	"\await_ms\x18\x03 \x01(\rR\x06waitMs\x12\x14\n" +
+	"\x05bring\x18\x04 \x01(\x06R\x05bring\"(\n" +
 	"\x0eSourcesRequest\x12\x16\n" +
-	"\x06folder\x18\x01 \x01(\x04R\x06folder\"\xed\x01\n" +
+	"\x06folder\x18\x01 \x01(\x04R\x06folder\"\xe2\x02\n" +
 	"\vSeekRequest\x12\x16\n" +
 	"\x06folder\x18\x01 \x01(\x04R\x06folder\x12\x12\n" +
 	"\x04hash\x18\x02 \x01(\fR\x04hash\x12\x16\n" +
 	"\x06failed\x18\x03 \x03(\tR\x06failed\x12\x12\n" +
 	"\x04late\x18\x04 \x01(\bR\x04late\x12#\n" +
 	"\x05asker\x18\x05 \x01(\v2\r.vouch.SourceR\x05asker\x12+\n" +
-	"\x04turn\x18\x06 \x01(\x0e2\x17.vouch.SeekRequest.TurnR\x04turn\"4\n" +
+	"\x04turn\x18\x06 \x01(\x0e2\x17.vouch.SeekRequest.TurnR\x04turn\x12\x18\n" +
+	"\alacking\x18\a \x01(\x06R\alacking\x12\x14\n" +
+	"\x05share\x18\b \x01(\bR\x05share\x12\x14\n" +
+	"\x05known\x18\t \x03(\tR\x05known\x12\x14\n" +
+	"\x05unfit\x18\n" +
+	" \x01(\bR\x05unfit\x12\x17\n" +
+	"\apace_ns\x18\v \x01(\x03R\x06paceNs\"4\n" +
 	"\x04Turn\x12\b\n" +
 	"\x04NONE\x10\x00\x12\f\n" +
 	"\bIN_ORDER\x10\x01\x12\n" +
@@ -1409,11 +1571,12 @@ const file_sites_proto_rawDesc = "" +
 	"\x06device\x18\x02 \x01(\tR\x06device\x12\x10\n" +
 	"\x03key\x18\x03 \x01(\fR\x03key\"(\n" +
 	"\vMemberReply\x12\x19\n" +
-	"\bvalid_ns\x18\x01 \x01(\x03R\avalidNs\"d\n" +
+	"\bvalid_ns\x18\x01 \x01(\x03R\avalidNs\"\x86\x01\n" +
 	"\fCacheRequest\x12,\n" +
 	"\x06member\x18\x01 \x01(\v2\x14.vouch.MemberRequestR\x06member\x12\x12\n" +
 	"\x04hash\x18\x02 \x01(\fR\x04hash\x12\x12\n" +
-	"\x04size\x18\x03 \x01(\rR\x04size\"D\n" +
+	"\x04size\x18\x03 \x01(\rR\x04size\x12 \n" +
+	"\x04part\x18\x04 \x01(\v2\f.vouch.RangeR\x04part\"D\n" +
 	"\x0fCacheCollection\x12\x16\n" +
 	"\x06folder\x18\x01 \x01(\x04R\x06folder\x12\x19\n" +
 	"\bgrace_ns\x18\x02 \x01(\x03R\agraceNs\"m\n" +
@@ -1421,27 +1584,34 @@ const file_sites_proto_rawDesc = "" +
 	"\x05bytes\x18\x01 \x01(\x04R\x05bytes\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\x04R\x05limit\x12\x18\n" +
 	"\aproblem\x18\x03 \x01(\tR\aproblem\x12\x18\n" +
-	"\adamaged\x18\x04 \x01(\x04R\adamaged\"\x95\x01\n" +
+	"\adamaged\x18\x04 \x01(\x04R\adamaged\"b\n" +
 	"\bSiteWant\x12\x16\n" +
 	"\x06folder\x18\x01 \x01(\x04R\x06folder\x12\x12\n" +
 	"\x04hash\x18\x02 \x01(\fR\x04hash\x12\x12\n" +
-	"\x04size\x18\x03 \x01(\rR\x04size\x12\x1b\n" +
-	"\trelied_on\x18\x04 \x01(\bR\breliedOn\x12\x14\n" +
-	"\x05ended\x18\x05 \x01(\bR\x05ended\x12\x16\n" +
-	"\x06pieces\x18\x06 \x01(\rR\x06pieces\"+\n" +
+	"\x04size\x18\x03 \x01(\rR\x04size\x12\x16\n" +
+	"\x06pieces\x18\x04 \x01(\x06R\x06pieces\"L\n" +
 	"\n" +
 	"SitePieces\x12\x1d\n" +
-	"\x03all\x18\x01 \x03(\v2\v.vouch.PartR\x03all\"\xb3\x01\n" +
-	"\bSiteNews\x12\x16\n" +
+	"\x03all\x18\x01 \x03(\v2\v.vouch.PartR\x03all\x12\x1f\n" +
+	"\x02of\x18\x02 \x01(\v2\x0f.vouch.SiteWantR\x02of\"[\n" +
+	"\bSiteNews\x12%\n" +
+	"\x05notes\x18\x01 \x03(\v2\x0f.vouch.SiteNoteR\x05notes\x12\x14\n" +
+	"\x05taken\x18\x02 \x01(\rR\x05taken\x12\x12\n" +
+	"\x04load\x18\x03 \x01(\rR\x04load\"\x82\x02\n" +
+	"\bSiteNote\x12\x16\n" +
 	"\x06folder\x18\x01 \x01(\x04R\x06folder\x12\x12\n" +
-	"\x04hash\x18\x02 \x01(\fR\x04hash\x12+\n" +
-	"\x05state\x18\x03 \x01(\x0e2\x15.vouch.SiteNews.StateR\x05state\x12\x16\n" +
-	"\x06pieces\x18\x04 \x01(\rR\x06pieces\"6\n" +
+	"\x04hash\x18\x02 \x01(\fR\x04hash\x12\x12\n" +
+	"\x04size\x18\x03 \x01(\rR\x04size\x12+\n" +
+	"\x05state\x18\x04 \x01(\x0e2\x15.vouch.SiteNote.StateR\x05state\x12\x16\n" +
+	"\x06pieces\x18\x05 \x01(\x06R\x06pieces\x12\x16\n" +
+	"\x06stripe\x18\x06 \x01(\x06R\x06stripe\x12\x16\n" +
+	"\x06coming\x18\a \x01(\x06R\x06coming\"A\n" +
 	"\x05State\x12\t\n" +
 	"\x05LACKS\x10\x00\x12\a\n" +
 	"\x03HAS\x10\x01\x12\f\n" +
 	"\bDECLINES\x10\x02\x12\v\n" +
-	"\aPATCHED\x10\x03\"\xef\x01\n" +
+	"\aPATCHED\x10\x03\x12\t\n" +
+	"\x05WANTS\x10\x04\"\xef\x01\n" +
 	"\vSiteTraffic\x12!\n" +
 	"\ffrom_servers\x18\x01 \x01(\x04R\vfromServers\x12\x1b\n" +
 	"\tfrom_site\x18\x02 \x01(\x04R\bfromSite\x126\n" +
@@ -1474,10 +1644,10 @@ func file_sites_proto_rawDescGZIP() []byte {
 }
 
 var file_sites_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_sites_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_sites_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_sites_proto_goTypes = []any{
 	(SeekRequest_Turn)(0),   // 0: vouch.SeekRequest.Turn
-	(SiteNews_State)(0),     // 1: vouch.SiteNews.State
+	(SiteNote_State)(0),     // 1: vouch.SiteNote.State
 	(*Site)(nil),            // 2: vouch.Site
 	(*Sites)(nil),           // 3: vouch.Sites
 	(*SiteChange)(nil),      // 4: vouch.SiteChange
@@ -1495,12 +1665,14 @@ var file_sites_proto_goTypes = []any{
 	(*SiteWant)(nil),        // 16: vouch.SiteWant
 	(*SitePieces)(nil),      // 17: vouch.SitePieces
 	(*SiteNews)(nil),        // 18: vouch.SiteNews
-	(*SiteTraffic)(nil),     // 19: vouch.SiteTraffic
-	(*SourceFaults)(nil),    // 20: vouch.SourceFaults
-	(*SitesTraffic)(nil),    // 21: vouch.SitesTraffic
-	nil,                     // 22: vouch.SiteTraffic.FaultsEntry
-	nil,                     // 23: vouch.SitesTraffic.SitesEntry
-	(*Part)(nil),            // 24: vouch.Part
+	(*SiteNote)(nil),        // 19: vouch.SiteNote
+	(*SiteTraffic)(nil),     // 20: vouch.SiteTraffic
+	(*SourceFaults)(nil),    // 21: vouch.SourceFaults
+	(*SitesTraffic)(nil),    // 22: vouch.SitesTraffic
+	nil,                     // 23: vouch.SiteTraffic.FaultsEntry
+	nil,                     // 24: vouch.SitesTraffic.SitesEntry
+	(*Range)(nil),           // 25: vouch.Range
+	(*Part)(nil),            // 26: vouch.Part
 }
 var file_sites_proto_depIdxs = []int32{
 	2,  // 0: vouch.Sites.all:type_name -> vouch.Site
@@ -1511,17 +1683,20 @@ var file_sites_proto_depIdxs = []int32{
 	7,  // 5: vouch.SeekRequest.asker:type_name -> vouch.Source
 	0,  // 6: vouch.SeekRequest.turn:type_name -> vouch.SeekRequest.Turn
 	11, // 7: vouch.CacheRequest.member:type_name -> vouch.MemberRequest
-	24, // 8: vouch.SitePieces.all:type_name -> vouch.Part
-	1,  // 9: vouch.SiteNews.state:type_name -> vouch.SiteNews.State
-	22, // 10: vouch.SiteTraffic.faults:type_name -> vouch.SiteTraffic.FaultsEntry
-	23, // 11: vouch.SitesTraffic.sites:type_name -> vouch.SitesTraffic.SitesEntry
-	20, // 12: vouch.SiteTraffic.FaultsEntry.value:type_name -> vouch.SourceFaults
-	19, // 13: vouch.SitesTraffic.SitesEntry.value:type_name -> vouch.SiteTraffic
-	14, // [14:14] is the sub-list for method output_type
-	14, // [14:14] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	25, // 8: vouch.CacheRequest.part:type_name -> vouch.Range
+	26, // 9: vouch.SitePieces.all:type_name -> vouch.Part
+	16, // 10: vouch.SitePieces.of:type_name -> vouch.SiteWant
+	19, // 11: vouch.SiteNews.notes:type_name -> vouch.SiteNote
+	1,  // 12: vouch.SiteNote.state:type_name -> vouch.SiteNote.State
+	23, // 13: vouch.SiteTraffic.faults:type_name -> vouch.SiteTraffic.FaultsEntry
+	24, // 14: vouch.SitesTraffic.sites:type_name -> vouch.SitesTraffic.SitesEntry
+	21, // 15: vouch.SiteTraffic.FaultsEntry.value:type_name -> vouch.SourceFaults
+	20, // 16: vouch.SitesTraffic.SitesEntry.value:type_name -> vouch.SiteTraffic
+	17, // [17:17] is the sub-list for method output_type
+	17, // [17:17] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_sites_proto_init() }
@@ -1529,6 +1704,7 @@ func file_sites_proto_init() {
 	if File_sites_proto != nil {
 		return
 	}
+	file_model_proto_init()
 	file_parts_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1536,7 +1712,7 @@ func file_sites_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_sites_proto_rawDesc), len(file_sites_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   22,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -214,7 +214,7 @@ func TestSourcesRefuseAFormerMemberHoweverItsAccessEnded(t *testing.T) {
 			return err
 		}
 		defer conn.Close()
-		wire.SourceWant.Insist(conn, &wire.SiteWant{Folder: folder.Id, Hash: hash[:], Size: wire.BlockSize, ReliedOn: true})
+		wire.SourceNews.Insist(conn, &wire.SiteNews{Notes: []*wire.SiteNote{{Folder: folder.Id, Hash: hash[:], Size: wire.BlockSize, State: wire.SiteNote_WANTS}}})
 		_, err = wire.SourceGet.Do(t.Context(), conn, &wire.SiteWant{Folder: folder.Id, Hash: hash[:], Size: wire.BlockSize, Pieces: 1})
 		return err
 	}

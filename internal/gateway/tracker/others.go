@@ -89,7 +89,7 @@ func (t *Tracker) members(ctx context.Context, folder uint64) (bySite map[string
 // Seek asks the ledger of a site, which is on the first gateway in its order that answers.
 func (t *Tracker) Seek(ctx context.Context, asker *wire.Source, request *wire.SeekRequest) (*wire.Sources, error) {
 	if request.Asker = asker; asker == nil {
-		return &wire.Sources{}, nil
+		return &wire.Sources{Bring: request.Lacking}, nil
 	} else if err := check(request); err != nil {
 		return nil, err
 	}
@@ -108,21 +108,25 @@ func (t *Tracker) Seek(ctx context.Context, asker *wire.Source, request *wire.Se
 			return reply, nil
 		}
 	}
-	return t.seekHere(request)
+	return t.seekHere(ctx, request)
 }
 
 func check(request *wire.SeekRequest) error {
-	if len(request.Hash) != wire.HashSize || request.Asker == nil || len(request.Failed) > wire.MaxFaultySources {
+	if len(request.Hash) != wire.HashSize || request.Asker == nil || max(len(request.Failed), len(request.Known)) > wire.MaxFaultySources {
 		return rpc.Errorf(rpc.Invalid, "a block is sought by its hash, past at most %d sources", wire.MaxFaultySources)
 	}
 	return nil
 }
 
-func (t *Tracker) seekHere(request *wire.SeekRequest) (*wire.Sources, error) {
+func (t *Tracker) seekHere(ctx context.Context, request *wire.SeekRequest) (*wire.Sources, error) {
 	if err := check(request); err != nil {
 		return nil, err
 	}
+	var members []*wire.Source
+	if request.Share {
+		members = t.members(ctx, request.Folder)[request.Asker.Site]
+	}
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	return t.ledger.Seek(time.Now(), request), nil
+	return t.ledger.Seek(time.Now(), request, members), nil
 }

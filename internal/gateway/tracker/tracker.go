@@ -72,8 +72,8 @@ func (t *Tracker) Register(mux *rpc.Mux) {
 	wire.TrackerSources.Handle(mux, func(_ context.Context, _ *rpc.Conn, request *wire.SourcesRequest) (*wire.Sources, error) {
 		return &wire.Sources{All: t.cfg.Members(request.Folder)}, nil
 	})
-	wire.TrackerSeek.Handle(mux, func(_ context.Context, _ *rpc.Conn, request *wire.SeekRequest) (*wire.Sources, error) {
-		return t.seekHere(request)
+	wire.TrackerSeek.Handle(mux, func(ctx context.Context, _ *rpc.Conn, request *wire.SeekRequest) (*wire.Sources, error) {
+		return t.seekHere(ctx, request)
 	})
 }
 
@@ -127,7 +127,7 @@ func (t *Tracker) Locate(p *Place, device identity.Peer, assigned string, welcom
 	welcome.Site, welcome.Address = &wire.Site{Name: site.Name, NoNeighbours: site.NoNeighbours, Port: site.Port}, hello.Address
 }
 
-// Sources returns a device's nearest neighbours in a folder, and one of its site's caches.
+// Sources returns a device's neighbours in a folder, and one of its site's caches.
 func (t *Tracker) Sources(ctx context.Context, asker *wire.Source, request *wire.SourcesRequest) (*wire.Sources, error) {
 	if asker == nil {
 		return &wire.Sources{}, nil
@@ -140,7 +140,7 @@ func (t *Tracker) Sources(ctx context.Context, asker *wire.Source, request *wire
 		}
 	}
 	// All of a folder's members use the same cache, so its blocks enter once.
-	all := append(swarm.Nearest(asker.Name, members, swarm.Degree), swarm.Nearest(folderName(request.Folder), caches, 1)...)
+	all := append(swarm.Neighbours(asker.Name, members), swarm.Nearest(folderName(request.Folder), caches, 1)...)
 	return &wire.Sources{All: all, Members: uint32(len(members))}, nil
 }
 

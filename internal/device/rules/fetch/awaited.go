@@ -21,6 +21,16 @@ func IsAwaited(ctx context.Context) bool {
 	}
 }
 
+type firstKey struct{}
+
+// First says whether the block that is fetched under the returned context is its file's first, which goes ahead of other files' later ones.
+func First(ctx context.Context, is bool) context.Context {
+	return context.WithValue(ctx, firstKey{}, is)
+}
+
+// IsFirst returns what First said.
+func IsFirst(ctx context.Context) bool { return ctx.Value(firstKey{}) == true }
+
 // Patience is how a read's fetches take an outage. Those that have any wait out one of a minute.
 type Patience int
 

@@ -13,6 +13,7 @@ import (
 )
 
 const (
+	// maxPrefetches does not count those that a download has claimed.
 	maxPrefetches = 4
 	// prefetchWorkers blocks move at once, and up to prefetchWindow are wanted.
 	prefetchWorkers, prefetchWindow = 8, 64
@@ -46,6 +47,7 @@ type prefetch[S Stage] struct {
 	announced      map[int]wire.Hash // Under Prefetcher.mu. Nil once claimed.
 	queue          chan *wire.Incoming
 	claimed        chan struct{}
+	missed         *wire.Incoming // Once claimed: the file's first block, if nothing was heard of it.
 	abandon        context.CancelFunc
 	handover       chan S // Closed when the prefetch has nothing more to give.
 }
@@ -57,7 +59,7 @@ func (ps *Prefetcher[S]) Announce(block *wire.Incoming, wanted func() bool) (run
 	defer ps.mu.Unlock()
 	i := slices.IndexFunc(ps.running, func(p *prefetch[S]) bool { return p.folder == block.Folder && p.upload == block.Upload })
 	if i < 0 {
-		if i = len(ps.running); i == maxPrefetches || !wanted() {
+		if i = len(ps.running); ps.unclaimed() == maxPrefetches || !wanted() {
 			return nil
 		}
 		p := &prefetch[S]{
@@ -84,6 +86,15 @@ func (ps *Prefetcher[S]) Announce(block *wire.Incoming, wanted func() bool) (run
 	return run
 }
 
+func (ps *Prefetcher[S]) unclaimed() (count int) {
+	for _, p := range ps.running {
+		if p.announced != nil {
+			count++
+		}
+	}
+	return count
+}
+
 func (ps *Prefetcher[S]) end(p *prefetch[S]) {
 	ps.mu.Lock()
 	defer ps.mu.Unlock()
@@ -98,16 +109,28 @@ func (p *prefetch[S]) run(ctx context.Context, staging Staging[S]) {
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
+	// A block that fails here is left to the download, which reports its own errors.
+	get := func(ctx context.Context, block *wire.Incoming) error {
+		return stage.Fetch(First(ctx, block.Index == 0), int(block.Index), wire.Hash(block.Hash), int(block.Size))
+	}
 	var fetches errgroup.Group
-	fetches.SetLimit(prefetchWindow)
+	fetches.SetLimit(1 + prefetchWindow)
+	fetches.Go(func() error {
+		select {
+		case <-p.claimed:
+			if p.missed != nil {
+				return get(ctx, p.missed)
+			}
+		case <-ctx.Done():
+		}
+		return nil
+	})
 	moving := &places{freed: make(chan struct{}, 1)}
-	ctx = context.WithValue(ctx, placesKey{}, moving)
 	claimed := p.feed(ctx, staging.Room, &moving.inSite, func(block *wire.Incoming) {
 		moving.take()
-		// A block that fails here is left to the download, which reports its own errors.
 		fetches.Go(func() error {
 			defer moving.leave()
-			return stage.Fetch(ctx, int(block.Index), wire.Hash(block.Hash), int(block.Size))
+			return get(context.WithValue(ctx, placesKey{}, moving), block)
 		})
 	})
 	if !claimed {
@@ -148,7 +171,7 @@ func (p *prefetch[S]) feed(ctx context.Context, room func() int64, inSite *atomi
 
 // Claim ends the prefetch that heard of the most of want's blocks, and says how many that was.
 // It waits for the blocks under way. The stage, which is zero if there is none, is then the caller's.
-func (ps *Prefetcher[S]) Claim(folder uint64, want *wire.Content) (stage S, matches int) {
+func (ps *Prefetcher[S]) Claim(folder uint64, have, want *wire.Content) (stage S, matches int) {
 	if want.GetSize() <= wire.MaxInlineBlockBytes {
 		return stage, 0
 	}
@@ -168,6 +191,9 @@ func (ps *Prefetcher[S]) Claim(folder uint64, want *wire.Content) (stage S, matc
 	if best == nil {
 		ps.mu.Unlock()
 		return stage, 0
+	}
+	if first := want.BlockHash(0); have.GetSize() == 0 && best.announced[0] != first { // Otherwise the download may not need all of it.
+		best.missed = &wire.Incoming{Hash: first[:], Size: uint32(want.BlockLength(0))}
 	}
 	best.announced = nil
 	ps.mu.Unlock()

@@ -17,6 +17,9 @@ var lanes = [...]struct {
 	files int
 }{{32 << 10, 128}, {wire.MaxSmallBytes, 32}, {wire.MaxInlineBlockBytes, 8}, {math.MaxUint64, 3}}
 
+// A lane that has no more than handful files begins them all, so that each soon has its first block and can be opened.
+const handful = 16
+
 // RetryPause is how long a download that failed waits before it is tried again.
 const RetryPause = time.Second
 
@@ -53,15 +56,23 @@ func (q *Queue[K]) Resume() {
 }
 
 func (q *Queue[K]) staff(l *lane[K], limit int) {
-	for ; q.Online() && l.workers < min(limit, l.busy+len(l.waiting)); l.workers++ {
-		q.Spawn(func() { q.serve(l) })
+	for ; q.Online() && l.workers < l.needs(limit); l.workers++ {
+		q.Spawn(func() { q.serve(l, limit) })
 	}
 }
 
-func (q *Queue[K]) serve(l *lane[K]) {
+func (l *lane[K]) needs(limit int) (workers int) {
+	files := l.busy + len(l.waiting)
+	if files <= handful {
+		return files
+	}
+	return min(files, limit)
+}
+
+func (q *Queue[K]) serve(l *lane[K], limit int) {
 	q.Lock.Lock()
 	defer q.Lock.Unlock()
-	for len(l.waiting) > 0 && q.Online() {
+	for len(l.waiting) > 0 && q.Online() && l.workers <= l.needs(limit) {
 		file := l.waiting[0]
 		l.waiting = l.waiting[1:]
 		l.busy++

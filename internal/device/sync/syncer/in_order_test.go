@@ -7,20 +7,24 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"vouch/internal/wire"
 )
 
-func TestBlocksGoOneAtATimeOnlyOnASlowLink(t *testing.T) {
-	for each, rounds := range map[time.Duration]time.Duration{time.Second: 4, 50 * time.Millisecond: 2} {
+func TestInASiteOneBlockWaitsBehindAnotherOnASlowLinkAndManyGoOnAFastOne(t *testing.T) {
+	for took, want := range map[time.Duration]int{time.Second: 2, quickPut / 10: 7} {
 		synctest.Test(t, func(t *testing.T) {
-			order := inOrder{site: func() string { return "london" }}
+			order := inOrder{site: func() string { return "here" }}
 			var puts sync.WaitGroup
-			began := time.Now()
-			for range 4 {
-				sent := order.begin(1, 4<<20)
-				puts.Go(func() { time.Sleep(each); sent(nil) })
+			going, most := make(chan struct{}, 8), 0
+			for range 8 {
+				_, sent := order.begin(t.Context(), 1, wire.BlockSize)
+				going <- struct{}{}
+				most = max(most, len(going))
+				puts.Go(func() { time.Sleep(took); <-going; sent(nil) })
 			}
 			puts.Wait()
-			require.Equal(t, rounds*each, time.Since(began))
+			require.Equal(t, want, most)
 		})
 	}
 }

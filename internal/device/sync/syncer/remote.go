@@ -38,7 +38,9 @@ func (s *Syncer) takeTurn(ctx context.Context, request *wire.GetBlockRequest) (l
 	return s.down.blocks.enter(ctx, content.Wanted(ctx))
 }
 
-func sizeOf(request *wire.GetBlockRequest) int { return cmp.Or(int(request.Size), wire.BlockSize) }
+func sizeOf(request *wire.GetBlockRequest) int {
+	return int(cmp.Or(request.Part.GetLength(), request.Size, wire.BlockSize))
+}
 
 func (s *Syncer) fromServersNow(ctx context.Context, request *wire.GetBlockRequest) (*wire.Block, error) {
 	if fetch.IsAwaited(ctx) {
@@ -48,7 +50,7 @@ func (s *Syncer) fromServersNow(ctx context.Context, request *wire.GetBlockReque
 	if err != nil {
 		return nil, err
 	}
-	return block, s.down.pass(ctx, len(block.Data), len(block.Data) <= wire.MaxSmallBytes)
+	return block, s.down.pass(ctx, len(block.Data), len(block.Data) <= wire.MaxSmallBytes && block.Proof == nil)
 }
 
 // Heads implements files.Remote.

@@ -7,6 +7,7 @@ import (
 	"vouch/internal/device/rules/report"
 	"vouch/internal/device/store/content"
 	"vouch/internal/neighbours"
+	"vouch/internal/pacer"
 	"vouch/internal/wire"
 )
 
@@ -21,19 +22,12 @@ func (m *meter) traffic() Traffic { return Traffic{m.servers.Load(), m.site.Load
 var alreadyAwaited = func() chan struct{} { c := make(chan struct{}); close(c); return c }()
 
 // fromSite asks the device's neighbours and its office's cache before the servers.
-func (s *Syncer) fromSite(ctx context.Context, request *wire.GetBlockRequest) (_ *wire.Block, err error) {
-	f := neighbours.Fetch{Request: request, Awaited: content.Wanted(ctx), Servers: s.fromServers, Took: s.down.passInSite}
+func (s *Syncer) fromSite(ctx context.Context, request *wire.GetBlockRequest) (*wire.Block, error) {
+	job := pacer.Job{Request: request, Get: s.fromServersNow, First: fetch.IsFirst(ctx), Awaited: content.Wanted(ctx)}
 	if fetch.IsAwaited(ctx) {
-		f.Awaited = alreadyAwaited
+		job.Awaited = alreadyAwaited
 	}
-	if s.down.limit.Load() == nil {
-		f.Waiting = func() (over func()) { return fetch.StepAside(ctx) }
-	} else { // A limit paces a block only once it has come, so few may be asked for at a time.
-		leave := s.takeTurn(ctx, request)
-		defer func() { leave(err == nil) }()
-		f.Servers = s.fromServersNow
-	}
-	return s.site.Get(ctx, f)
+	return s.site.Get(ctx, job, func() (over func()) { return fetch.StepAside(ctx) })
 }
 
 func (s *Syncer) onIncoming(incoming *wire.Incoming) {
@@ -65,6 +59,8 @@ type meters struct{ s *Syncer }
 func (m meters) Give(ctx context.Context, bytes int) error {
 	return m.s.sender.up.passInSite(ctx, bytes)
 }
+
+func (m meters) Take(ctx context.Context, bytes int) error { return m.s.down.passInSite(ctx, bytes) }
 
 func (m meters) Limited() (up, down bool) {
 	return m.s.sender.up.limit.Load() != nil, m.s.down.limit.Load() != nil

@@ -133,10 +133,10 @@ func (s *Sender) putMissing(ctx context.Context, upload *outbox.Upload, blocks [
 			continue
 		}
 		giveBack := s.slots.take(upload.Folder, upload.ID, block.Size)
-		sent := s.order.begin(upload.ID, block.Size)
+		inTurn, sent := s.order.begin(putCtx, upload.ID, block.Size)
 		puts.Go(func() error {
 			defer giveBack()
-			err := s.slots.hold(putCtx, func(ctx context.Context) error { return s.put(ctx, upload, block) })
+			err := s.slots.hold(inTurn, func(ctx context.Context) error { return s.put(ctx, upload, block) })
 			sent(err)
 			finish(block, err == nil)
 			return err

@@ -94,6 +94,7 @@ func (s *Supply) fetch(ctx context.Context, from *Sources, key wire.BlockKey, si
 			}
 		}
 		request.Base = fetch.LikelyBase(from.Have, from.Want, hash)
+		ctx = fetch.First(ctx, from.Want.GetSize() > 0 && from.Want.BlockHash(0) == hash)
 	} else {
 		s.Space.NoteStreamed(size)
 		ctx = fetch.Awaited(ctx)

@@ -62,7 +62,7 @@ func (s *Supply) Get(ctx context.Context, name content.Name, from *Sources, inPl
 			s.core.AwaitRounds()
 		}
 		if from.Inline == nil {
-			if prefetched, _ := s.prefetches.Claim(name.Folder, from.Want); prefetched != nil {
+			if prefetched, _ := s.prefetches.Claim(name.Folder, from.Have, from.Want); prefetched != nil {
 				defer s.discardStage(prefetched)
 				return prefetched.Finish(ctx, name, from.Want, from.Base, nil)
 			}
@@ -72,7 +72,7 @@ func (s *Supply) Get(ctx context.Context, name content.Name, from *Sources, inPl
 	ctx, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
 	l := s.begin(id, from, stop)
-	l.choose(s.prefetches.Claim(name.Folder, from.Want))
+	l.choose(s.prefetches.Claim(name.Folder, from.Have, from.Want))
 	version, err := l.run(ctx, name)
 	if err != nil && errors.Is(context.Cause(ctx), errUnwanted) {
 		err = errUnwanted

@@ -8,8 +8,8 @@ import (
 
 	lru "github.com/hashicorp/golang-lru/v2"
 
+	"vouch/internal/blocktree"
 	"vouch/internal/identity"
-	"vouch/internal/neighbours"
 	"vouch/internal/rpc"
 	"vouch/internal/wire"
 )
@@ -30,15 +30,15 @@ func (g *given) Has(key wire.BlockKey) bool {
 }
 
 // opened spares the devices of a process from each making the same blocks again.
-var opened, _ = lru.New[wire.BlockKey, func() *neighbours.Block](256) // The size is positive.
+var opened, _ = lru.New[wire.BlockKey, func() *blocktree.Partial](256) // The size is positive.
 
-func (g *given) Open(key wire.BlockKey) *neighbours.Block {
+func (g *given) Open(key wire.BlockKey) *blocktree.Partial {
 	if !g.Has(key) {
 		return nil
 	}
 	open, found := opened.Get(key)
 	if !found {
-		open = sync.OnceValue(func() *neighbours.Block { return neighbours.NewBlock(key, g.blocks.remake(key.Hash)) })
+		open = sync.OnceValue(func() *blocktree.Partial { return blocktree.Whole(key.Hash, g.blocks.remake(key.Hash)) })
 		opened.Add(key, open)
 	}
 	return open()
