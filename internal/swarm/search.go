@@ -90,6 +90,16 @@ func (b *block) drags(now time.Time) bool {
 		b.offered[len(b.offered)-1] != 0 && (b.offered[0]&^b.offered[2]).Count() < leastAsRoot && now.Sub(b.sought) > leastLate
 }
 
+// callCacheAgain is for a block that waits for a turn at the link. Its cache may have been restarting, and each member would bring in a copy.
+func (m *Member) callCacheAgain(now time.Time, b *block) {
+	for _, l := range b.links {
+		if l.cache && b.useless(now, l) && b.entered && b.sought.After(l.asked) && now.Sub(l.asked) > leastLate && now.After(l.shunned) {
+			*l, b.since = link{peer: l.peer, asked: now, reliedOn: true}, now
+			m.note(b, l, wire.SiteNote_WANTS)
+		}
+	}
+}
+
 // lookFurther sees to the pieces that no source offers.
 func (m *Member) lookFurther(now time.Time) {
 	stalled, idle := 0, len(m.takes) < leastTakes
@@ -97,6 +107,7 @@ func (m *Member) lookFurther(now time.Time) {
 		if b.lacking == 0 || b.bringing != 0 {
 			continue
 		}
+		m.callCacheAgain(now, b)
 		p := b.prospects(now)
 		if p.offered != 0 {
 			b.moved = now

@@ -48,7 +48,7 @@ func TestAFileEntersAnOfficeOnceAndSpreadsInTime(t *testing.T) {
 	}
 }
 
-// BenchmarkAGibibyteToAnOffice gives the figures of docs/sizing.md.
+// BenchmarkAGibibyteToAnOffice gives the figures of journal/pieces-as-they-arrive.md.
 func BenchmarkAGibibyteToAnOffice(b *testing.B) {
 	for _, c := range spreads {
 		b.Run(c.name, func(b *testing.B) {
@@ -58,5 +58,12 @@ func BenchmarkAGibibyteToAnOffice(b *testing.B) {
 			b.ReportMetric(r.messages, "messages/piece")
 			b.ReportMetric(100*r.overflow, "%overflow")
 		})
+	}
+}
+
+func TestSlowMembersMakeNoSoundOneLateBehindAThinLink(t *testing.T) {
+	for seed := range uint64(4) {
+		assert.Less(t, scenario{shrunk: 32, seed: seed}.of(32, 32).run().last, 6*time.Second)
+		assert.Less(t, scenario{shrunk: 32, seed: seed, slow: 0.2}.of(32, 32).run().last, 10*time.Second)
 	}
 }

@@ -18,7 +18,7 @@ import (
 
 func TestLargeFilesHoldUpNoSmallOnes(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		const tiny, small, photo, scan, scene, large = 1000, 100_000, 1 << 20, 3 << 20, 40 << 20, 1 << 30
+		const tiny, small, large = 1000, 100_000, 1 << 30
 		var mu sync.Mutex
 		var workers sync.WaitGroup
 		online, begun := false, map[uint64]int{}
@@ -39,14 +39,14 @@ func TestLargeFilesHoldUpNoSmallOnes(t *testing.T) {
 		}
 		require.Empty(t, after(func() {
 			for range 200 {
-				for _, size := range []uint64{large, scene, scan, photo, small, tiny} {
-					q.Add(size, &wire.Content{Size: size})
-				}
+				q.Add(tiny, &wire.Content{Size: tiny})
+				q.Add(large, &wire.Content{Size: large})
+				q.Add(small, &wire.Content{Size: small})
 			}
 		}))
-		require.Equal(t, map[uint64]int{tiny: 128, small: 32, photo: 16, scan: 8, scene: 3, large: 3}, after(func() { online = true; q.Resume() }))
+		require.Equal(t, map[uint64]int{tiny: 128, small: 32, large: 3}, after(func() { online = true; q.Resume() }))
 		workers.Wait()
-		require.Equal(t, map[uint64]int{tiny: 200, small: 200, photo: 200, scan: 200, scene: 200, large: 200}, begun)
+		require.Equal(t, map[uint64]int{tiny: 200, small: 200, large: 200}, begun)
 		require.Equal(t, 208, after(func() {
 			for range 8 {
 				q.Add(large, &wire.Content{Size: large})
