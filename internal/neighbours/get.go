@@ -28,12 +28,13 @@ func (m *Member) Get(ctx context.Context, job pacer.Job, waiting func() (over fu
 	job.Slack = m.exchange.Slack
 	list, need := m.sources(ctx, job.Request.Folder), swarm.Need{Key: swarm.KeyOf(job.Request), Size: int(job.Request.Size), First: job.First}
 	sources, news := m.meet(list.GetAll()), m.newsOf(need.Key)
+	job.Plain = news.fresh && !news.compressed && job.Request.Base == nil
 	if len(sources) == 0 {
 		return m.window.Block(ctx, job)
 	}
 	defer waiting()()
 	need.Fresh = news.fresh
-	need.Share = news.fresh && !news.compressed && job.Request.Base == nil && need.Size > wire.MaxInlineBlockBytes && list.Members >= leastSharers
+	need.Share = job.Plain && need.Size > wire.MaxInlineBlockBytes && list.Members >= leastSharers
 	job.Get = m.unlessLargePatch(job.Get, int(list.Members))
 	for {
 		fl, first := m.exchange.Begin(need, sources)

@@ -20,8 +20,14 @@ type Job struct {
 	Get     Get
 	Slack   func() time.Duration // How long others may have to wait behind it.
 	First   bool                 // Its file cannot be opened without it.
+	Plain   bool                 // It is known to travel neither compressed nor as a patch.
 	Awaited <-chan struct{}      // Closed once a program waits for it.
 }
+
+type unsureKey struct{}
+
+// MayComeWhole reports the context of a Get whose answer may be all of the block, whatever part it names.
+func MayComeWhole(ctx context.Context) bool { return ctx.Value(unsureKey{}) == true }
 
 // Block returns all of a block, as Get would.
 func (w *Window) Block(ctx context.Context, job Job) (*wire.Block, error) {
@@ -45,12 +51,12 @@ func (w *Window) Fetch(ctx context.Context, job Job, add func(*wire.Range, *wire
 	}
 	var whole atomic.Pointer[wire.Block]
 	parts, fetching := errgroup.WithContext(ctx)
-	get := func(t *ticket, part *wire.Range) error {
+	get := func(t *ticket, part *wire.Range, unsure bool) error {
 		request := job.Request.CloneVT()
 		if request.Part = part; part.Length == request.Size {
 			request.Part = nil
 		}
-		block, err := job.Get(fetching, request)
+		block, err := job.Get(context.WithValue(fetching, unsureKey{}, unsure), request)
 		if w.leave(t, block, job.Slack()); err == nil && len(block.Proof) > 0 {
 			return add(part, &wire.Part{Data: block.Data, Proof: block.Proof})
 		} else if err == nil {
@@ -62,8 +68,8 @@ func (w *Window) Fetch(ctx context.Context, job Job, add func(*wire.Range, *wire
 		t := w.enter(fetching, p, int(end-at), job.Awaited)
 		part := &wire.Range{Offset: at, Length: uint32(t.bytes)}
 		if at += part.Length; part.Offset > start {
-			parts.Go(func() error { return get(t, part) })
-		} else if err := get(t, part); err != nil { // The first goes alone, since each might be answered with the whole.
+			parts.Go(func() error { return get(t, part, false) })
+		} else if err := get(t, part, !job.Plain); err != nil { // The first goes alone, since each might be answered with the whole.
 			_ = parts.Wait() // It has none.
 			return nil, err
 		}

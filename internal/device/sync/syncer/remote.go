@@ -11,6 +11,7 @@ import (
 	"vouch/internal/device/rules/report"
 	"vouch/internal/device/store/content"
 	"vouch/internal/link"
+	"vouch/internal/pacer"
 	"vouch/internal/wire"
 )
 
@@ -38,15 +39,17 @@ func (s *Syncer) takeTurn(ctx context.Context, request *wire.GetBlockRequest) (l
 	return s.down.blocks.enter(ctx, content.Wanted(ctx))
 }
 
-func sizeOf(request *wire.GetBlockRequest) int {
-	return int(cmp.Or(request.Part.GetLength(), request.Size, wire.BlockSize))
-}
+func sizeOf(request *wire.GetBlockRequest) int { return cmp.Or(int(request.Size), wire.BlockSize) }
 
 func (s *Syncer) fromServersNow(ctx context.Context, request *wire.GetBlockRequest) (*wire.Block, error) {
 	if fetch.IsAwaited(ctx) {
 		ctx = link.Hurry(ctx)
 	}
-	block, err := s.link.Get(ctx, request, sizeOf(request))
+	size := sizeOf(request)
+	if request.Part != nil && !pacer.MayComeWhole(ctx) { // Only what is sure to be small may share the updates' connection.
+		size = int(request.Part.Length)
+	}
+	block, err := s.link.Get(ctx, request, size)
 	if err != nil {
 		return nil, err
 	}
