@@ -150,3 +150,17 @@ func TestABlockComesRightOnceOrNotAtAll(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyAFirstPartMayComeWhole(t *testing.T) {
+	for _, plain := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			p := &path{mbit: 10, roundTrip: 20 * time.Millisecond, slack: 20 * time.Millisecond}
+			job := p.job()
+			job.Plain, job.Get = plain, func(ctx context.Context, request *wire.GetBlockRequest) (*wire.Block, error) {
+				assert.Equal(t, !plain && request.Part.Offset == 0, MayComeWhole(ctx))
+				return p.get(ctx, request)
+			}
+			p.time(t, job)
+		})
+	}
+}
