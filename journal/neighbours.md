@@ -1,5 +1,7 @@
 # Neighbours and the office cache
 
+[Pieces as they arrive](pieces-as-they-arrive.md) has since replaced how a block spreads.
+
 ## The problem
 
 Each member fetched its own copy, so an office of 125 needed 125 times a file's time on its link. 32 MiB took 49 s at 1 Gbit/s.

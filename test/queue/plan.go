@@ -61,7 +61,7 @@ func plan(p programs, cores int) ([]phase, error) {
 	}
 	again("raced", "test/e2e", racedTests, nil, "VOUCH_TEST_BUILT="+p.raced, "VOUCH_TEST_RACE=1")
 	for _, upgrade := range []struct{ from, dir, pattern string }{
-		{"290fff5c", "test/faults", "RollingUpgradeFailsNoSave|OldDevicesWrite"},
+		{"290fff5c", "test/faults", "RollingUpgradeFailsNoSave|OldDevicesWrite|ThroughAnUpgrade"},
 		{"b510e50f", "test/faults", "ThatIsTooOld"},
 		{"aaee897", "test/faults", "AReleased"},
 	} {
