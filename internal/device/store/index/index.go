@@ -18,6 +18,7 @@ import (
 	"sync/atomic"
 
 	"vouch/internal/disk"
+	"vouch/internal/gather"
 )
 
 const (
@@ -75,7 +76,8 @@ type Index struct {
 	failing atomic.Bool // The last rewrite did.
 
 	syncMu  sync.Mutex // Guards the rest.
-	spare   *copyFile  // Nil when it is in doubt.
+	syncs   gather.Rounds
+	spare   *copyFile // Nil when it is in doubt.
 	witness disk.File
 	durable uint64 // Zero during a rewrite, and after one that failed.
 

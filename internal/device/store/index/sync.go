@@ -10,7 +10,9 @@ import (
 )
 
 // Sync makes every committed change durable. Concurrent calls share one fsync.
-func (x *Index) Sync() error {
+func (x *Index) Sync() error { return x.syncs.Do(x.syncIfChanged) }
+
+func (x *Index) syncIfChanged() error {
 	x.mu.Lock()
 	wanted := x.stamp.position
 	x.mu.Unlock()

@@ -11,6 +11,7 @@ import (
 
 	"vouch/internal/device/store/sectors"
 	"vouch/internal/disk"
+	"vouch/internal/gather"
 )
 
 // These bound how much of a journal is history, and so the time to replay it.
@@ -27,6 +28,7 @@ type Journal struct {
 	name string
 
 	syncMu sync.Mutex // One sync at a time: the kernel reports a failure only once.
+	syncs  gather.Rounds
 	synced uint64
 
 	mu        sync.Mutex
@@ -182,7 +184,9 @@ func (j *Journal) Forget(id uint64) {
 }
 
 // Sync makes every earlier entry durable. Concurrent calls share an fsync.
-func (j *Journal) Sync() error {
+func (j *Journal) Sync() error { return j.syncs.Do(j.syncIfChanged) }
+
+func (j *Journal) syncIfChanged() error {
 	j.mu.Lock()
 	wanted := j.appended
 	j.mu.Unlock()
