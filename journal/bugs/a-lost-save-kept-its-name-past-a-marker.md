@@ -13,6 +13,6 @@
 | Lookups wait | They lock their directory, so the saver's own rename would wait behind them |
 | Send the losing save later | The checker would then excuse the device, and the user would see the same |
 
-- **Wrong at first:** a colleague's new file under the same name counted as a marker, which an older test caught.
+- **Wrong at first:** a colleague's new file under the same name counted as a marker, which an older test caught. So did revisions that the device had already heard, which made seed 67 of the random editors begin a second conflict copy in 29 runs of 400.
 - **Not measured:** the fleet has not been run with it.
 - **Tests:** `lost_save_test.go`.

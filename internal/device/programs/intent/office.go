@@ -105,7 +105,7 @@ func (j *Judge) wouldBePassed(e tree.File, revisions []*wire.Revision) bool {
 	}
 	hides, passes := e.Unsent.GetParent() != nil || !j.followsRemote(e), false
 	for _, r := range revisions {
-		if r.Device != j.cfg.Device {
+		if r.Device != j.cfg.Device && r.Seq > e.Folder.Cursor.GetSeq() {
 			isRival := r.File == e.ID || r.Place.EqualVT(e.Place)
 			hides, passes = hides || isRival, passes || !isRival
 		}
