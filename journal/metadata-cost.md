@@ -272,6 +272,19 @@ On the same machine, on the bed with 12 ms between zones, at a quarter of the lo
 
 So it costs 2.5 ms where rounds are slow by distance. It was kept for where they are slow by load: there 15% less work should shorten two round trips by more than that. **The bed cannot show this,** since its network does not use the servers' processors.
 
+### On the fleet
+
+One run each of the peak, on one crowded set of machines. The later build has other roles' changes too, and its metadata machines lost more to their hosts.
+
+| | `07e4f053` | `cafc7c7b` |
+|---|---|---|
+| Packets a second, for each metadata machine | 13,900 | 9,900 |
+| % in the kernel; stolen | 27; 8 | 24; 20 |
+| µs a commit | 862 | 903 |
+| Committing, ms: half | 116 | 108 |
+
+**So the packets fell, and no gain in processor time or in the median can be claimed.** The spacing of rounds was not run alone there. Larger machines for this role are the next thing to try.
+
 ### Not built
 
 | Idea | Why not |

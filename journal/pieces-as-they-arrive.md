@@ -81,6 +81,8 @@ Single runs of both builds at once, on a shared machine at a load of 30 to 60. S
 
 With all 500 members, on an idle machine, in three alternating runs, `01c00e55` took 27.3, 18.8 and 16.4 s, and whole blocks 21.8, 20.7 and 20.7. The first pair's host was short of processors.
 So **pieces are quicker, but suffer more from starved members,** and the simulator needs twice the memory for them.
+The port ran `offices-poor-sources.toml` whole once, at a load of about 110. It kept every promise, with 103 deliveries to slowed members excused. Sound members took 35 s, offices 2 copies, and small saves' p99 was 2.1 s.
+Whole blocks had taken 39 s for the last member of all, where this took 42, with 1.4 copies and a p99 of 2.3 s, at a lower load. `01c00e55` broke promise 4 there for five members, by up to 0.6 s, with light devices that could not yet open a file by parts.
 
 ### A cache that restarts
 
