@@ -30,7 +30,7 @@ There are two worlds, since one with both real stores and rival keepers would be
 | `TestTheVaultKeepsEveryRetainedBlockAndNoPurgedOne` | Keepers, shard, objects, points | One stamped copy of each block, late deletes, changes of policy and tries at `vault off`, beside its rollbacks, damage and restores |
 | `TestBlocksLeaveTheServersOnlyWhileTheyAreCold` | Stores, repair, collection, shard, one keeper | Power cuts, a lost disk and new maps. It ends with no copy of anything, and then three of everything |
 
-3,000 seeds of the first pass, and 1,000 of the second. Of twelve defences that were removed in turn, eight are noticed within 20 seeds and two within 660. Two were not noticed in 1,300 seeds: that a damaged object stays cold, and that strays are searched again.
+3,000 seeds of the first pass, and 1,000 of the second. Of twelve defences that were removed in turn, eight are noticed within 20 seeds and two within 660, though one of those took 2,200 in a second run. Two were not noticed in 1,300 seeds: that a damaged object stays cold, and that strays are searched again.
 Package `keeper` stages the last four, and each of its tests fails without its defence.
 
 After a rollback the checker excuses a block that had died since, and one whose object was about to be deleted. It does not ask that the servers have the warm blocks: the census brings those back, and until it has, `vault off` is not refused.

@@ -45,6 +45,7 @@ It has one shard, and its block servers are a map.
 
 `TestRemovingADefenceOfTheVaultBreaksAPromise` takes defences out of the source. It has twelve, and each is noticed within 80 seeds. Seven more need over a hundred, so
 package `keeper` stages their races directly, and each of those tests fails without its defence.
+With `-rare` the simulation is given 3,000 seeds for each. Two of the seven have been tried so since cold blocks came: a command that counts twice took 2,500 seeds, and a restore that skips the horizon 200.
 
 ## What S3 is relied on for
 
@@ -81,7 +82,7 @@ The miss is not explained. The keepers share nothing but the machine, so the gue
 | Name | Result |
 |---|---|
 | `ARestore`, with `-measure 1000000`, all in one shard | From a directory, a device read an evicted file 24 s after the load began. Another such test ran beside it, and both were cut off before the lost saves were counted. The files had come faster than one keeper uploads them: their point took another 103 s, and 123 s on SeaweedFS |
-| `ARestore`, with 20,000 files and 100 saves a second, on a busy machine | The oldest save that was lost was 9 s old, though one block server had died 45 s before the rest |
+| The same on SeaweedFS with `-rate 100`, in memory on a busy machine | A device read the file at 22 s, and every block was back at 56 s. The oldest save that was lost was 8 s old, though one block server had died 45 s before the rest. The million files' point took 89 s |
 | `AThousandDamagedObjects`, on both stores | While the servers had their blocks, all were replaced in 4 and 5 s. When they had not, all 1,000 were named, and no wrong byte was read |
 | `ColdReads`, with 100 ms added to SeaweedFS | One request for each file of 8 KiB, and 131 ms for the slowest. Most had been fetched ahead. 1 GiB at 155 MB/s |
 | `Appends` | 2 MiB of a log takes 386 KB, and 60 appends of 1 KiB add 43 KB |
@@ -100,6 +101,8 @@ The price is lag: 21 s, from 10.
 |---|---|---|
 | The vault on the servers' disk | 113 against 16.1; 74 against 16.7 | 15.0 against 15.4; 20.9 against 16.6 |
 | In memory | 34 against 15.4 | 15.0 against 17.6 |
+
+Cut off, the p99 was 16 to 19 ms against 15 to 17, before this change. An outage of ten minutes has not been measured.
 
 Not tried: a limit on objects in flight, which shortens the burst's queue but not the burst; and shorter cycles, which multiply the requests of a quiet shard.
 
