@@ -88,8 +88,8 @@ func (c *Core) changeAttributes(number Node, setsTime bool, change func(*wire.At
 	c.stampNode(n)
 	switch {
 	case n.work != nil:
-		n.work.Attributes = attributes
-		if n.work.Held != "" || n.work.Synced {
+		n.work.Attributes, n.work.hasSetAttributes = attributes, true
+		if n.work.Held != "" || n.work.Synced || n.work.Ending {
 			c.saveWork(n)
 		}
 	case n.orphan != nil:

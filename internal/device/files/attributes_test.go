@@ -2,6 +2,7 @@ package files_test
 
 import (
 	"fmt"
+	"os"
 	"strings"
 	"testing"
 	"time"
@@ -126,4 +127,33 @@ func TestAnOpThatMayHaveLeftIsNotAmended(t *testing.T) {
 			a.disconnect()
 		}
 	})
+}
+
+func TestASaveThatOutlastsAKillHasItsModeAndTime(t *testing.T) {
+	mode, mtime := os.FileMode(0o700), time.Unix(1000, 0)
+	for calls, isKilled := 1, true; isKilled; calls++ {
+		inBubble(t, func(t *testing.T, s *servers) {
+			a := s.join("a")
+			a.wait()
+			script := a.open("script", overwrite).write("exit")
+			a.onNode("script", func(n files.Node) error {
+				_, err := a.SetAttr(t.Context(), script.process, n, files.Change{Mode: &mode, Mtime: &mtime})
+				return err
+			})
+			require.NoError(t, a.Flush(script.handle, files.Closer{Process: script.process}))
+			a.crashed = true
+			a.disk.KillAfter(calls)
+			a.Release(script.handle)
+			a.disk.KillAfter(0)
+			isKilled = !a.disk.Running()
+			a.kill()
+			a.start()
+			if attr, err := a.Resolve("shared/script"); err == nil && len(a.Held().Files) == 0 {
+				require.Equal(t, mode, attr.Mode, "after %d calls", calls)
+				require.Equal(t, mtime.Unix(), attr.Mtime.Unix())
+			} else {
+				require.True(t, isKilled)
+			}
+		})
+	}
 }

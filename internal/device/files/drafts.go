@@ -22,7 +22,8 @@ type work struct {
 	// lacksJournal is the copy of a database that was in mid-transaction.
 	lacksJournal bool
 	// rewound is a draft as a crash left it. It may have gone further, and been sent under its op id.
-	rewound bool
+	rewound          bool
+	hasSetAttributes bool
 }
 
 // edit is one change to a file's bytes.
