@@ -16,6 +16,7 @@ import os, sys
 log, client = sys.argv[1], int(sys.argv[2])
 made = early = 0
 while early < 20:
+    assert made < 20000, "no file is answered early"
     if made % 8 == 0:
         os.mkdir(f"d{made // 8}")
     with open(f"d{made // 8}/f{made}", "w") as file:
@@ -28,7 +29,8 @@ print(made)
 func TestAClientKilledInARunKeepsEveryFileThatWasClosed(t *testing.T) {
 	need(t, "python3")
 	bed, a, b := pair(t)
-	made, err := strconv.Atoi(strings.TrimSpace(sh(t, a, fmt.Sprintf("python3 -c '%s' %s/intake %d", killer, a.State, bed.PID(a.Name)))))
+	// With -as-user programs are hidden from the client, which answers no such program early. So this one is made an ordinary one.
+	made, err := strconv.Atoi(strings.TrimSpace(sh(t, a, fmt.Sprintf("env -u LD_PRELOAD setpriv --inh-caps -all --ambient-caps -all python3 -c '%s' %s/intake %d", killer, a.State, bed.PID(a.Name)))))
 	require.NoError(t, err)
 	bed.End(a.Name, syscall.SIGKILL)
 	bed.Restart(a.Name)
