@@ -3,6 +3,7 @@ package rpc
 import (
 	"runtime"
 	"sync"
+	"time"
 
 	"vouch/internal/stack"
 )
@@ -14,6 +15,8 @@ const (
 	callBytes = 32 << 10
 	// writerWork is about a millisecond's. Less is not worth waking another thread for.
 	writerWork = 2 << 20
+	// burstMemory is what is left of the earlier bursts' pace after each.
+	burstMemory = 0.998
 )
 
 // writers serves all of the process's connections, so that a fan-out wakes one goroutine and not one for each member.
@@ -23,6 +26,23 @@ type writerPool struct {
 	mu      sync.Mutex
 	line    line[*Conn]
 	running int
+	// What the latest bursts took, and their work. Both fade.
+	took, worked float64
+}
+
+// WriteQueue returns the work that waits only for this process's processors to send it, and how long they will need.
+// What waits for a full link or a slow reader is no part of it.
+func WriteQueue() (bytes int, wait time.Duration) { return writers.queue() }
+
+func (w *writerPool) queue() (bytes int, wait time.Duration) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.line.work, time.Duration(float64(w.line.work) * w.took / max(w.worked, writerWork) / float64(max(w.running, 1)))
+}
+
+// pace takes in a burst. It needs mu held.
+func (w *writerPool) pace(took time.Duration, work int) {
+	w.took, w.worked = burstMemory*w.took+float64(took), burstMemory*w.worked+float64(work)
 }
 
 // add takes a connection whose outbox the caller has made busy.
@@ -44,8 +64,10 @@ func mostWriters() int { return runtime.GOMAXPROCS(0) - 1 }
 
 func (w *writerPool) run() {
 	stack.Reserve()
-	for {
+	for began, work := time.Now(), 0; ; {
+		now := time.Now()
 		w.mu.Lock()
+		w.pace(now.Sub(began), work)
 		c, ok := w.line.next()
 		if !ok {
 			w.running--
@@ -54,6 +76,7 @@ func (w *writerPool) run() {
 		if !ok {
 			return
 		}
+		began, work = now, callBytes+min(c.Backlog(), burstBytes)
 		c.writeBurst()
 	}
 }

@@ -2,6 +2,7 @@ package rpc
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 )
@@ -20,4 +21,16 @@ func TestSmallBacklogsGoFirstButCannotStarveLargeOnes(t *testing.T) {
 	}
 	require.Equal(t, "abcdAefghBij", string(order))
 	require.Zero(t, l.work)
+}
+
+func TestTheWriteQueueGoesByTheLatestPace(t *testing.T) {
+	w := writerPool{running: 2}
+	w.line.add(nil, 100*burstBytes-callBytes)
+	for _, each := range []time.Duration{time.Millisecond, 5 * time.Millisecond} {
+		for range 3000 {
+			w.pace(each, burstBytes)
+		}
+		_, wait := w.queue()
+		require.InEpsilon(t, 50*each, wait, 0.01)
+	}
 }

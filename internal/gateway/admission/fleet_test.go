@@ -3,22 +3,20 @@ package admission
 import (
 	"cmp"
 	"container/heap"
-	"fmt"
 	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"vouch/internal/testbed/known"
 )
 
 const (
 	gateways, shards, folders = 8, 4, 400
 	roundTrip                 = 20 * time.Millisecond
 	saveBytes                 = 128 << 10
-	capacity                  = 800 // Commits a second, at whichever is the limit.
+	mostProbed                = 3 * 18 * time.Millisecond // A starved gateway's probes of its run queue saw no more of a commit's wait.
+	capacity                  = 800                       // Commits a second, at whichever is the limit.
 )
 
 // fleet is a model, in virtual time, of gateways that share shards and folders. Each folder has six members on each of two gateways.
@@ -27,8 +25,6 @@ type fleet struct {
 	events   events
 	gateways [gateways]gateway
 	shards   [shards]queue
-	// mostSeen, if set, is the most that a gateway learns of a commit's wait for its processors.
-	mostSeen time.Duration
 	oneWay   bool          // Authors and members are on different gateways, so only the relay can hold a folder back.
 	slow     time.Duration // What the first gateway adds to each relay that it takes in.
 
@@ -146,7 +142,7 @@ func (f *fleet) save(folder, side int, isQuiet bool) {
 		f.after(roundTrip, func() {
 			arrived := f.now
 			f.serve(&own.processor, func() {
-				stored, proposed := min(f.now.Sub(arrived), cmp.Or(f.mostSeen, time.Hour)), f.now
+				stored, proposed := min(f.now.Sub(arrived), mostProbed), f.now
 				carry()
 				f.serve(&f.shards[shard], func() {
 					f.committed[folder]++
@@ -177,7 +173,11 @@ func (f *fleet) deliver(g *gateway, folder int, began, acknowledged time.Time, i
 				if f.lateness = append(f.lateness, f.now.Sub(acknowledged)); isQuiet {
 					f.quiet = append(f.quiet, f.now.Sub(began))
 				}
-				f.after(roundTrip, func() { answered = true; g.line.Arrive(f.now, sent, Unqueued(roundTrip, saveBytes)) })
+				f.after(roundTrip, func() {
+					answered = true
+					g.line.Sending(f.now, g.line.held, max(g.processor.free.Sub(f.now), 0))
+					g.line.Arrive(f.now, sent, Unqueued(roundTrip, saveBytes))
+				})
 			})
 		})
 	}
@@ -260,17 +260,4 @@ func TestAFullGatewayHoldsBackCommitsElsewhere(t *testing.T) {
 		require.Less(t, p99(f.lateness), 500*time.Millisecond)
 		require.Less(t, p99(append(f.quiet, 0)), 300*time.Millisecond)
 	}
-}
-
-// A gateway counts three waits of a probe, which took at most 18 ms on a starved one, and not the time that a commit's content waits to be checked.
-// Once it times that, mostSeen must go: the test above then covers it.
-func TestAFloodDelaysNoOthersOnAGatewayThatOnlyProbesItsProcessors(t *testing.T) {
-	f := newFleet("gateways")
-	f.mostSeen = 3 * 18 * time.Millisecond
-	f.play(5, gateways)
-	var fault error
-	if took := p99(f.quiet); took >= 300*time.Millisecond {
-		fault = fmt.Errorf("quiet folders wait: their p99 is %v", took)
-	}
-	known.Fails(t, "quiet folders wait", fault)
 }

@@ -26,8 +26,9 @@ type Receiver struct {
 }
 
 type receivers struct {
-	lead     int64        // Their prompt answers, less their late ones.
-	lastLate [2]*Receiver // It takes a third to shrink the limit further.
+	lead     int64         // Their prompt answers, less their late ones.
+	sending  time.Duration // What the gateway's own processors add to a save.
+	lastLate [2]*Receiver  // It takes a third to shrink the limit further.
 }
 
 // Sent is bytes on their way to a receiver.
@@ -83,7 +84,7 @@ func (l *Line[K]) Arrive(now time.Time, s *Sent, unqueued time.Duration) {
 		l.Overdue(now, s)
 	}
 	l.Finish(now, s.counted)
-	if delay := took - unqueued; delay <= l.Target {
+	if delay := max(took-unqueued, l.sending); delay <= l.Target {
 		l.Steer(now, s.whole, delay)
 	} else if !to.slow && !slices.Contains(l.lastLate[:], to) {
 		l.lastLate = [2]*Receiver{to, l.lastLate[0]}

@@ -82,3 +82,12 @@ func TestAStallShrinksNothingAndAStandingQueueDoes(t *testing.T) {
 	require.Equal(t, 2*shard.limit.Floor, roundOfLateCommits())
 	require.Less(t, roundOfLateCommits(), shard.limit.Floor)
 }
+
+func TestOnlyALinesOwnUnsentBytesShrinkIt(t *testing.T) {
+	for unsent, shrinks := range map[int]bool{8 << 20: true, 1 << 30: false} {
+		now, line, commit := time.Unix(1e9, 0), Line[int]{Limit: Deliveries()}, &Ticket{Work: Work{Bytes: 4 << 20}}
+		line.Join(now, 0, commit)
+		line.Sending(now, unsent, 300*time.Millisecond)
+		require.Equal(t, shrinks, line.Size(now) < line.Floor/2)
+	}
+}
