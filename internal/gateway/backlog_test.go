@@ -2,6 +2,7 @@ package gateway_test
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"net"
 	"testing"
 	"time"
@@ -9,6 +10,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"vouch/internal/gateway"
+	"vouch/internal/identity"
+	"vouch/internal/rpc"
 	"vouch/internal/rpc/rpctest"
 	"vouch/internal/sim/fleet/distance"
 	"vouch/internal/wire"
@@ -54,6 +57,30 @@ func TestABacklogDrainsFastThoughItsShardIsSlow(t *testing.T) {
 		})
 		times := writer.drain(2000)
 		require.Greater(t, times, 3.5)
+	})
+}
+
+// Another folder's commits, which wait with their content behind its offers, leave no device any credit.
+func TestABacklogDrainsFastThoughEveryCommitHasToBeOffered(t *testing.T) {
+	rpctest.Simulate(t, func(t *testing.T) {
+		c := startGateways(t, 1, gateway.Limits{})
+		flooded := c.beside("flooded")
+		writer, other := c.joinFar("writer", wire.Permission_WRITE, 0), flooded.join("other", wire.Permission_WRITE, 0)
+		var mux rpc.Mux
+		wire.DeviceTurn.Handle(&mux, func(*rpc.Conn, *wire.Turn) {})
+		conn, err := other.dialer.Dial(c.ctx, c.gateways[0].address, identity.Gateway, &mux)
+		require.NoError(t, err)
+		for range 400 { // Each keeps its turn for half a second.
+			wire.GatewayOffer.Insist(conn, &wire.Offer{Folder: flooded.folder, Id: rand.Uint64(), Ops: wire.MaxCommitOps})
+		}
+		time.Sleep(10 * time.Millisecond)
+		filling := other.saveUnoffered(16)
+		c.eventually(func() bool { return c.gateways[0].count("commits_in_flight") == 16 })
+		time.Sleep(10 * time.Millisecond)
+		require.Greater(t, writer.drain(400), 3.5)
+		require.Equal(t, 16, c.gateways[0].count("commits_in_flight"))
+		conn.Close()
+		require.NoError(t, filling.Wait())
 	})
 }
 
