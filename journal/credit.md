@@ -1,56 +1,102 @@
 # One credit, and no commit that waits for another gateway
 
-**A design, not built.** The half about gateways is proved in the model: apply `credit-model.patch`, and run `go test ./internal/gateway/admission -run WaysTo -v`. The half about devices is only reasoned.
-
 ## The problem
 
-A commit holds room on its own gateway while it waits for room on every other that has members, under timers of 100 ms, 1 s, 3 s and 20 s.
-On the reference fleet that is a commit's longest wait: a mean of 57 to 170 ms at the peak, when a third of commits are relayed, and 2 to 4 s while a lost zone returns. After 20 s, stored content is refused.
+A commit held room on its own gateway while it waited for room on every other that had members, under timers of 100 ms, 1 s, 3 s and 20 s.
+On the reference fleet that was a commit's longest wait: a mean of 57 to 170 ms at the peak, and 0.4 to 4 s while a lost zone's members were scattered. After 20 s, stored content was refused.
+On the device, five rules said when content waits. Each had been added for one way of not having been told.
 
-**Part of that wait is right.** If the other gateway is past its capacity, promise 4 needs the folder held back, and every design below holds it. Only moving the folder helps there, so the planner comes first.
+**Part of that wait is right.** If the other gateway is past its capacity, promise 4 needs the folder held back. Only moving the folder helps there.
 What a design can remove is the wait for a gateway that is merely slow, or stalls.
 
 ## Between gateways
 
-Eight gateways, 400 folders on two each, and a capacity of 800 commits a second. *One way* has authors and members on different gateways, so only the relay holds them back. One seed.
+The options were first tried in a model: eight gateways, 400 folders on two each, and a capacity of 800 commits a second. *One way* has authors and members on different gateways, so only the relay holds them back. One seed.
+[credit-model.patch](credit-model.patch) has it, and applies to `07e4f053`.
 
 | | One gateway 300 ms slow: p99 to a member, ms | Tenfold, one way: p99 from the acknowledgment | Tenfold, full links between gateways: commits/s | Eight flooded folders: the others' p99; one way |
 |---|---|---|---|---|
-| Today: wait for room | 657 | 240 | 796 | 237; 235 |
+| Wait for room | 657 | 240 | 796 | 237; 235 |
 | Never wait | 354 | **8,797** | **Unbounded** | **2,326; 7,516** |
 | Never wait, but pause a folder whose relay waits | 354 | **7,082** | **Unbounded** | 622; **3,343** |
 | Wait unless the peer has been prompt | 354 | 181 | 675 | 447; 224 |
 | An allowance for each peer, taken at the turn | 384 | 343 | **409** | 347; 847 |
 | That, shared among folders | 355 | 251 | **409** | 294; 454 |
-| **That, and the peer expects the content** | 355 | 251 | 805 | 323; 447 |
-
-With nothing slow, the last gains 2 ms at the median and 4 at the p99. Others' authors no longer feel the slow gateway: their p99 to the acknowledgment is 63 ms, for 362.
+| That, and the peer expects the content | 355 | 251 | 805 | 323; 447 |
 
 - **A debt for each folder bounds nothing.** Each of 400 folders gets one commit ahead.
-- **Without the wait, content loses the race** on a full link, is read again over that link, and halves it. The design needs all three parts.
-- **Waiting unless prompt** is 20 lines, but adds a mechanism and deletes none.
+- **Without the wait, content loses the race** on a full link, is read again over that link, and halves it.
 
-### To build
+The last was built, with four changes. The next figures are of `admission/fleet_test.go`, whose steps take no time, so they compare only with each other.
 
-1. `admission.Peer` beside `Shard`: 2 MiB and half a second's answers, steered by how much longer than their best they take. A commit gets its turn when all its gates have room, and never waits again.
-   It sits in the heap of the first closed gate. That cost up to 13 moves a turn; if it grows with the line, remember the gate that last stopped a folder.
-2. It is charged its bytes for each member there. `Interest` and each answer tell that number. A folder may hold half of an allowance.
-3. The relay is one call, answered once the peer's line has had room. That is today's `Carry` with `wait`, so the last release serves it. A silent peer's gate stands open.
-4. The shard's event says that a commit was relayed. A gateway that lacks that content sends the news at once, and lets fetches wait up to 3 s for it.
+| Planned | Built | Why |
+|---|---|---|
+| Delay steers the allowance | It is 2 MiB and half a second's answers, and nothing steers it | With and without: 186 and 198 ms one way; 196 and 202 for the others beside a flood; 806 commits a second in both. So there is one loop fewer |
+| A folder that owes nothing has more room while few wait | A folder counts for a quarter at most, and *quiet* ones have 4 MiB more | On the fleet a hot folder's relay waits a second or more. Two such would shut out every folder of that pair of gateways. The others' p99 beside a flood is 193 to 202 |
+| The relay is one call | It is two if the peer has no room | One call cannot tell a long line from a crippled path. The first must hold the folder back, and the second must not |
+| The shard's event says that a commit was relayed | A commit that is proposed before its relay has arrived says so, on the peer's own connection | It changes no shard, and costs nothing when the relay is first. Fetches then wait for up to 2 s |
 
-That deletes `Pause`, `sharedHold`, `Full`, `Last`, the reservations by op, the window of relays, the refusal after storing, and three of a commit's four expiries. Keep the tests in `overload_test.go` as they are.
+With one gateway 300 ms slow, the model's p99 to the acknowledgment is its one round trip. Full links between gateways now cost more: 1.4 s from the acknowledgment, since every quiet folder may be a commit ahead.
+Members are told by each answer, and not by `Interest`. Until the first, a peer is taken to have as many as this gateway. Small blocks that are put are relayed only if nothing is queued.
 
 ## From devices
 
-Five rules say when content waits: `busy` in replies and updates, sixteen commits that wait unoffered, a crowd, a young connection or a repeated commit, and the empty put. Each was added for one way of not having been told.
-
 | Option | Verdict |
 |---|---|
-| Offer all over 64 KiB, always | One rule, but a round trip more for a seventh of saves, which hold the p99. It also ends series |
-| A standing credit, renewed by replies | A lone save is 1 MiB, and most devices save once in many seconds. So it bounds no burst, and [taking it back queues behind the burst](admission.md#options) |
-| **A credit that lapses, renewed by beats and replies** | A gateway that is busy, has no lease or is too starved to speak need do nothing |
+| Offer all over 64 KiB, always | One rule, but a round trip more for a seventh of saves, which hold the p99 |
+| A standing credit in bytes, renewed by replies | A lone save is 1 MiB, and most devices save once in many seconds. So it bounds no burst, and [taking it back queues behind the burst](admission.md#options) |
+| 64 KiB always, and 4 MiB with each beat, good for two | The plan. But a beat comes only every 5 s where there is a witness, so the lapse would take 10 s. The device already bounds its bytes. And small commits that wait with their content are refused after 20 s |
+| **The gateway's last word** | Chosen. It has no timer and no count |
 
-A connection may always send 64 KiB of content. A gateway with no line adds 4 MiB with each beat and reply, good for two beats. More is offered first, puts too, and an offer's answer may be the error that its commit would get.
-A reply for a folder that has waited renews nothing. What comes past the credit is left unread. A burst then wastes at most two beats of saves.
+Each beat says whether the gateway has credit to give, in a field of its header that was unused. A reply, a turn or an update says so of one folder. Without credit, and for any retry, content is offered first.
+A turn can carry a refusal, so puts are offered too. They take no room in the line. What comes on stale credit is still left unread, once 16 commits wait with their content.
 
-It is worth building for what it deletes, and not for speed: [waste at the peak is now under 3%](admitting-by-queues.md#work-that-was-thrown-away). The gateway must say `busy` for one more release.
+| Change | Alone |
+|---|---|
+| Offers have ids, so a series has several out | [A backlog drains 19 times as fast](backlogs.md#what-each-change-gained) while there is no credit |
+| Beats end the credit | Through 20 s without a lease, 2.6 MB of saves had been sent once for nothing. Now none is |
+
+**A series goes one way at a time.** Offers join the line as they come, but a commit with content joins only after the one before it. Later offers would take the room that it needs.
+So a series drains before it begins to offer. Letting a commit take any of its folder's places would avoid that pause, but their sizes differ, and a small one could not be trusted.
+
+A gateway of the seventh release has no word in its beats, and gets no offers. A device of that release still hears `busy`, and has one offer out.
+
+## A slow member
+
+A device's bytes counted against the window until it answered, or for 4 s, and only the answer could show that it was slow by itself. Twelve frozen members of thirty held their folder for **3.1 s**.
+The same rule is now applied when the answer becomes overdue, after half a second: **6 ms**. Six of sixteen, and members on thin links, had cost nothing before either.
+
+## A starved gateway
+
+[The probe of the run queue](admitting-by-queues.md#a-shards-limit-took-slowness-for-a-queue) missed its queue. We expected that in the checking of content. It is in the pool of writers, which all connections share:
+storing took 210 to 420 ms while block servers were idle. The pool now tells its backlog, in time at its latest pace.
+
+These are trials of what that should steer, with `tenfold-few-folders.toml` and a burst of 2 s, eight runs at a time on a quiet machine. Each had three.
+In those marked †, the planner moved 70 or more devices, mostly by resting one of the two gateways, which halves the rate. That hides more than any trial shows.
+
+| Quiet folders' p50/p99, ms | |
+|---|---|
+| Before all of this | 571/3,557 †; 428/4,840 †; 351/2,591 |
+| With credit and allowances | Did not end in 75 s, twice; 609/1,943 |
+| The backlog counts against shards' limits | Did not end; 623/6,734 †; 391/4,189 † |
+| The window of stores has a floor of 1 MiB, for 4 | Did not end; 415/2,979; 364/1,897 |
+| It cuts the window of deliveries, and each commit steers that | 726/8,691 †; 288/5,058 †; 195/1,385 |
+| That, with a third of the least size | 257/2,928 †; 169/1,658; 208/3,593 † |
+| Each echo counts as that late | 203/2,276 †; 193/2,396; 340/4,468 † |
+| That, with a third of the least size | 159/1,524; 165/2,157; 344/6,285 † |
+| The first, second and fourth together, harder | 196/3,928 †; 144/1,235; 193/2,817 † |
+
+**The cut, with echoes, was chosen.** In the model, steering by commits left the others' p99 at 448 ms, against 458 without: prompt echoes gave back what commits took. With echoes it is 113.
+Only the window's own part of the backlog counts, or large files would shrink the room for small saves. The least size and the floor stay, since slow devices and slow disks need them.
+
+RESULTS
+
+## Mechanisms
+
+| | Before | After |
+|---|---|---|
+| Between gateways | 9: the wait for all; the pause of a folder; the shared hold; the last gateway's longer one; reservations by op; the window of relays; the refusal after storing; the second call; passing over | 5: the allowance; a fixed hold at the peer; the word that content is coming; the second call; passing over |
+| From devices | 9: `busy`, for 10 s; the crowd; the young connection; the empty put; one commit out while busy; a connection's word that it keeps order; the cap on a proposal; the retry; sixteen unoffered | 5: credit; one way at a time; only full commits follow; the retry; sixteen unoffered |
+| Added elsewhere | | 2: overdue answers; the writers' backlog |
+
+That is 18 and 12, by our own count. The code did not shrink: about 850 lines came, and 430 went.
