@@ -106,7 +106,7 @@ func TestContentIsNotSentAgainWhileItWouldBeRefused(t *testing.T) {
 		d, data := c.join("writer", wire.Permission_WRITE, 0), random(large)
 		d.save(random(10))
 		c.gateways[0].upstream.stall(c.hasRole("meta"))
-		time.Sleep(5 * time.Second)
+		time.Sleep(6 * time.Second) // The lease, and a beat.
 		saving := saveMany(1, small, d)
 		saving.Go(func() error {
 			return d.Put(c.ctx, &wire.PutBlockRequest{Folder: c.folder, Blocks: []*wire.Block{blockcodec.Encode(wire.Sum(data), data)}})
