@@ -39,7 +39,7 @@ A starved shard carries more, and delivers later. **A starved gateway's quiet fo
 
 A trace shows why. With a fifth of a core the probe waited 2 to 18 ms, while the flood's large commits spent 150 ms being checked and stored, so most counted as prompt.
 Counting all of that time whenever the probe waits 5 ms should cure it, but brings the old cliff back on a crowded machine with slow disks. It was not tried.
-Time the checking of content by itself instead: it is pure computing, so what it takes beyond its processor time is a queue.
+We meant to time the checking of content instead, but [the queue was in sending](credit.md#a-starved-gateway).
 
 **One cliff is left.** With syncs 150 ms slower the busiest folder's p99 is 2.6 to 4.6 s. The window of stores holds 100 ms of them, and counts the disk's time with the link's: with 400 ms the p99 was 0.57 s.
 A longer span makes quiet folders wait on a full link. Block servers should tell how long their last fsync took, and the span grow by that.

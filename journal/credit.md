@@ -89,7 +89,35 @@ In those marked †, the planner moved 70 or more devices, mostly by resting one
 **The cut, with echoes, was chosen.** In the model, steering by commits left the others' p99 at 448 ms, against 458 without: prompt echoes gave back what commits took. With echoes it is 113.
 Only the window's own part of the backlog counts, or large files would shrink the room for small saves. The least size and the floor stay, since slow devices and slow disks need them.
 
-RESULTS
+## Tenfold, before and after
+
+`tenfold-*.toml` **with the burst cut from 60 s to 2** (3 for shards), since a whole one stores 40 GB and drains for ten minutes. So these say nothing of a long overload.
+Both builds have the planner of shares. They ran in turn, three times each, five or six workloads at a time on 32 cores that did nothing else. The host took much of the first old round.
+The rate is while over 500 saves wait. † marks runs in which over 100 devices moved. **None was late in any run that ended.**
+
+| Limit | | Before | After |
+|---|---|---|---|
+| Gateways, with five folders flooded | Quiet folders' p50/p99, ms | Did not end in 62 s; 438/1,519; 215/2,965 † | **205/1,786; 160/1,791 †; 174/1,845** |
+| | The same, without the writers' backlog | | Did not end; 674/4,497 †; 415/2,479 |
+| | Saves a second (least over 5 s) | 475 (340); 367 (148) | 501 (324); 430 (277); 504 (297) |
+| Gateways | Saves a second (least) | Did not end; 254 (139) †; 223 (159) † | 269 (132) †; 246 (126) †; 354 (238) |
+| Shards | Saves a second | 551; 1,378; 1,334 | 1,441; 1,445; 1,430 |
+| | p99 from the acknowledgment, ms | 476; 176; 111 | 100; 183; 123 |
+| Links | Saves a second | 528; 569; 586 | 597; 570; 571 |
+| Devices | Saves a second (least) | 171; 398 (219); 395 (271) | 398 (229); 428 (240); 444 (216) |
+| `hot-folder.toml` for 6 s | p99, ms | 3,074; 1,380; 1,449 | 1,203; 1,099; 1,213 † |
+| | The same, without the writers' backlog | | 1,184; 1,106; 1,093 |
+
+With zones 50 ms apart and a pause of 20 s, the busiest folder's median save took 16.7, 12.3 and 12.7 s before, and 10.1, 9.3 and 9.0 after.
+
+## Missed
+
+- **Quiet folders' p99 is 1.8 s, against a goal of 1 s.** Storing still takes 130 to 185 ms there, behind the flood's content on the same connections. Smaller floors reached 1.2 s once. Where the whole fleet bursts, no folder is quiet, and the p99 is 5 to 17 s.
+- **90% of capacity throughout is not shown.** The slowest 5 s carry half to two thirds of the mean where processors are the limit. Some of that is fairness, which leaves the costly folders for last, and we did not separate it.
+  With both gateways full the planner still moves devices between them, and those runs carry a quarter less.
+- **`tenfold-shards` was never seen to regress steadily.** Its p99 from the acknowledgment is 100 to 183 ms now, but the build before had that too in quiet runs.
+- Three of the 29 earlier trials with credit had one late delivery each, against none of 8 before. They were not traced. Members' own queued changes are [the usual cause](admission.md#each-part).
+- The writers' backlog has not run on separate machines.
 
 ## Mechanisms
 
