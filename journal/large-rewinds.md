@@ -32,8 +32,11 @@ ops have ids, and each holds only while its file is as the list showed it. A com
 |---|---|---|---|---|
 | 32 quiet cores of an AMD EPYC | 8.9, 9.7, 9.5 s | 28, 30, 30 s | 511, 521, 564 MiB | 1.6, 1.7, 1.7 s |
 | Ten cores, at a load of up to 260 | 14.8, 13.4 s | 40, 39 s | 413, 371 MiB | 1.9, 1.9 s |
+| A session later, with `heap.Tighten`: three at once on 32 cores, at a load of 22 to 42, with data in memory | 10.9, 11.0, 11.3 s | 30, 30, 31 s | 637, 641, 661 MiB | 1.7, 1.8, 1.8 s |
 
-So the goal for memory is missed by up to 13%. The plan itself is under 200 MiB, and the rest is probably the collector's headroom, which was not profiled.
+So the goal for memory is missed, by up to 32%. The plan itself is under 200 MiB, and the rest is probably the collector's headroom, which was not profiled.
+**Collecting sooner while planning has shown no gain.** The last row is worse, though no run without it was made beside it. It ends before the pages are read, so the peak may come then.
+Find when the peak is. Then hold `heap.Tighten` for as long as the plan, or delete it.
 The last release, run in turn with the first row, never got to the end within the 130 s allowed. About 90 s of that go on making the files, so it gave no figure. Ten million were not run.
 
 ## Checking it

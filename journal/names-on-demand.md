@@ -40,6 +40,22 @@ In 500 seeds it found one fault: a directory that was deleted while it was being
 
 **A wrong guess:** that listed files could be downloaded as ever. Listing 22,000 names to open one then fetched 22,000 files.
 
+## Measured
+
+`go run ./test/featurebench -files 2010000 -joins 3`, on 32 shared cores at a load of about 45, with all data in memory. A tenth of the files are in one directory.
+
+| Measure | Goal | Three joinings |
+|---|---|---|
+| The first file | 5 s | 0.41, 0.44, 0.44 s |
+| Then one of the wide directory | | 28, 27, 32 ms |
+| The longest save in another folder | 100 ms | 8, 8, 11 ms |
+| The device's peak | 500 MiB | 72, 76, 77 MiB |
+
+**Five million were not run,** nor ten times that: the servers need about 1.8 GB for each million, which was over this machine's allowance. They take the same path as any folder above `listing.WholeFiles`.
+
+Up to that size, a device with room for the files lists and fetches them all, and the last two goals do not hold.
+At a load of 200, 100,000 files gave their first in 1.3 s, with a longest save of about 1 s and a peak of 354 to 381 MiB. A run of 1.1 million was ended after two and a half minutes, with 970,000 still to fetch.
+
 ## Left
 
 - A returning device reads every revision that it missed, if only to drop it, unless that is over twice the folder.
