@@ -89,12 +89,8 @@ An open connection is now left for three reasons: it is silent, it is clogged, o
 
 ## Left
 
-- **Shares, not rests.** A gateway at a third of its speed should keep a third of its folders. Give each a share in the table, send a folder to its standby if its hash is above that,
-  and set the share from work done while saturated. Rests, their growth and `recall` then go, and a zone can return by steps.
-- **A starved gateway is noticed in 5 to 9 s.** Its own report is late too. Its neighbours' polls already time it, and could tell the planner in one round.
-- **One verdict.** A gateway still judges itself (`gateway/leaving`), and the planner only adopts that. Crawls and late events could be lag in the report, leaving `leaving` only the case of a gateway that is cut off.
-- **Idle main connections never move.** After two faults some gateways had 12,000 and the returned zone 900. They cost only files, but a full gateway should ask them to go before it refuses a home's members.
-- **Two zones of the reference fleet do not carry the peak** when an eighth is stolen: they were over 90% busy, with two to three relays a commit. `cluster status` does not say so yet.
+Rests have since become [shares](shares.md), which also covers idle main connections and the warning about two zones.
+
 - **Raft's beats share a connection with its entries,** and a shard's beats with its events. Neither was seen to matter.
 - **A subscription that waits for the lease asks every 100 ms.** It should be woken.
 - The search for twins still moves bytes in proportion to devices times gateways, and waits up to 1.5 s for a slow gateway.

@@ -29,3 +29,17 @@ The study had proposed to drop the 3 s altogether, which would pass any content 
 
 [A needless conflict copy](bugs/a-file-that-stepped-aside-did-not-return.md), [a deletion that a marker passes](bugs/a-file-of-equal-size-passed-for-a-copy.md), and the lost save above.
 A second needless copy came in a lost zone, and has a likely cause in the first of those entries: a full device's queued append lost to a colleague's rename, after that device had created and deleted a file under the new name.
+
+## Starved devices
+
+Promise 4 excuses a device whose processor cannot carry its folders, if its status says so. The checker excused nothing, and the status said so only for news that had waited 10 s inside the client. A starved device's backlog is in the kernel and at the gateway.
+
+| Change | It passes | It still fails |
+|---|---|---|
+| `ownedUp` | A late delivery, if the status gave that excuse from the deadline until it came, and the machine had 30% stolen in some 5 s or a `slow` event | A status that spoke late, stopped or was not read. Any device on a machine that is only busy |
+| `--skip-refill`, off by default | A block with one good copy, which is read | A block with none |
+
+Both accept more than before. Someone who did not write them read them, and agreed. Confessed deliveries still count in save-to-last.
+
+The status now goes by the age of updates and of content, over 5 s together, and then by 40 naps of 1 ms taking over 120. In `starved-tenth.toml` that covered 59% of the late deliveries. The rest were also on slowed processes, where one goroutine's turn took over 30 s, so the status was probably not read in time.
+**Rejected:** counting a machine that is 90% busy as starved, which would cover whole runs on one machine; and a gauge of the run queue, which helps only a status that is polled.
