@@ -84,6 +84,16 @@ So **pieces are quicker, but suffer more from starved members,** and the simulat
 The port ran `offices-poor-sources.toml` whole once, at a load of about 110. It kept every promise, with 103 deliveries to slowed members excused. Sound members took 35 s, offices 2 copies, and small saves' p99 was 2.1 s.
 Whole blocks had taken 39 s for the last member of all, where this took 42, with 1.4 copies and a p99 of 2.3 s, at a lower load. `01c00e55` broke promise 4 there for five members, by up to 0.6 s, with light devices that could not yet open a file by parts.
 
+The port itself, against the commit before it: `offices.toml` whole, on an idle 32-core AMD EPYC virtual machine, in three alternating runs. Every promise was kept.
+
+| | Whole blocks | Pieces |
+|---|---|---|
+| Last member, s | 22.8, 21.2, 21.1 | 21.6, 18.4, 15.4 |
+| Small saves' p99, ms | 907, 964, 1,122 | 468, 444, 355 |
+| Most into one office, MB, for 34 | 42, 41, 42 | 53, 43, 43 |
+
+**Starved, it is worse.** On the shared machine, with 15% of the bed's packets late, it took 49 s and three copies, and the p99 was 3.4 s. Whole blocks had taken 28 s at a somewhat lower load. The two were not run side by side at that size.
+
 ### A cache that restarts
 
 A block that had lost its cache never asked it again, so each member brought in a copy, two at a time: five copies for twenty members, and more for more.
