@@ -1,14 +1,61 @@
-# Bulk work in the mount: what trimming gains
+# Bulk work in the mount
 
 ## The problem
 
 Unpacking 10,000 files of 4 KiB took four times as long as on [a file system that does nothing](mount-floor/memory.c), and five times until a colleague had read them. The aim is twice.
-One goroutine answers the kernel, and does some 450 µs of bookkeeping for each file while the program waits. **Trimming took about a sixth off that. Only [the intake](intake.md) brings the program's own wait within the aim, and it is not merged.**
+One goroutine answers the kernel, and does some 450 µs of bookkeeping for each file while the program waits. **Trimming took about a sixth off that. [The intake](intake.md) halves the program's own wait. No timing goal is met.**
 
-Times are from a 32-core virtual machine that ran nothing else, though its host did: one build's runs differ by up to 45%. Each is a demo's two devices and servers on one ext4 disk, with the builds taking turns and every byte compared.
+## With the intake
+
 A pair is *until the program returns / until four readers on the other device have read it all*, in seconds.
 
-| 10,000 files, three runs | Floor | `290fff5c` | Trimmed | With the intake | Goal |
+These are three runs on an otherwise idle 32-core virtual machine, just before `06101d51`. The demo's vault was on, as it always is; older builds have none.
+**The same run's `290fff5c`, `aa67dde` and floor were lost to a time limit in our script.** So their two columns are the earlier run's, below, on another machine of that kind.
+
+| 10,000 files | Floor, earlier | `290fff5c`, earlier | Now | Goal |
+|---|---|---|---|---|
+| Untar | 2.5 | 9.8/12.7 | 4.8/7.6, 5.4/8.2, 5.5/8.5 | 4/5 |
+| Go's source tree, from a `.tgz` | | | 9.2/14.2, 7.7/12.7, 7.5/12.6 | 4/5 |
+| Eight at once | 1.1 | 10.4/13.9 | 5.0/9.2, 4.9/9.1, 5.0/7.9 | 1.4 |
+| Into an ignored directory | | | 6.6, 6.0, 5.2 | |
+| `git checkout` of 2,000 | | 1.9 | 1.1, 1.1, 1.0 | 0.9 |
+| `rm -rf` | 0.6 | 4.7 | 4.5, 5.3, 4.8 | 0.6 |
+| Read them cached | 0.7 | 1.9 | 1.9, 1.9, 1.9 | 1.0 |
+| A lone save, median ms | | 14.8 | 9.6, 11.4, 10.7 | 8 |
+| 1 GiB, straight after the 22,000 small files | | | 5.7/7.0, 5.3/6.6, 4.1/11.8 | |
+
+The last row is far from [the 1.9 s](../docs/performance.md) of a fresh pair, and we have not found why.
+
+Builds and peers took turns only on a shared machine, so judge these by their ratios. They are 3,000 files and 256 MiB, at `86c7a4e4`, as the median and the worst of three. The peers ran on loopback, with discovery, relays, reports and upgrades off.
+
+| At a load of 60 to 115 | Untar | Eight at once | Source tree | 256 MiB |
+|---|---|---|---|---|
+| Floor | 0.26, 0.65 | 0.31, 0.65 | 1.7, 1.8 | |
+| `290fff5c` | 3.3/4.6, 4.7/6.6 | 2.7/4.2, 3.2/4.5 | 5.2/6.8, 6.9/8.8 | 1.6/2.3, 1.6/2.9 |
+| Now | 1.2/2.1, 1.6/2.8 | 1.1/2.3, 1.7/3.2 | 1.8/3.4, 3.0/5.3 | 1.0/1.7, 1.2/2.1 |
+| **At a load of 20 to 50** | | | | |
+| `aa67dde` | 2.4/2.7, 3.0/3.3 | **1.3/1.6,** 1.7/2.1 | | 0.6/2.3, 1.1/2.5 |
+| Syncthing 2.0.15 | 0.1/11.1, 0.1/16.2 | 0.0/28.2, 0.0/28.2 | | 0.2/2.0, 0.3/2.6 |
+| SeaweedFS 4.18 | 14.5/16.0, 14.9/16.4 | 1.8/3.2, 1.9/3.3 | | `dd` failed in our set-up |
+| Now | 1.1/2.3, 1.4/2.3 | 1.1/2.1, 1.2/2.4 | | 0.3/1.1, 0.6/1.4 |
+
+One run there of 100,000 files took 60/75 s, where the goal is 48. An idle device woke 14 and 21 times a second in two runs, mostly for the ends of other processes; the goal is 20.
+All these figures are from before a fix that records a file once more if its mode or time was set.
+
+**What stands in the way.** The core still spends about 280 µs on each file, and 230 more in the background, under one lock. The profile is flat: the kernel 49, allocation 37, records 34, the sharing rule 22, paths 22 and the index's checksums 17.
+Deletions and cached reads do not pass through the intake, and are no faster. The cache of absent names is removed.
+
+| Counts, guarded in `files/costs_test.go` | Before | Now | Aim |
+|---|---|---|---|
+| Records of a file that a program in a routine makes | 5 to 8 | At most 5, and 6 for `tar`, before that fix | 2 |
+| Records of an arrival | 3 | 3 | 1 |
+| Fsyncs of a lone arrival | 7 | 5: its mark is synced with it, and a round's own rows begin no round | 2 |
+
+## Trimming, before the intake
+
+Times are from a 32-core virtual machine that ran nothing else, though its host did: one build's runs differ by up to 45%. Each is a demo's two devices and servers on one ext4 disk, with the builds taking turns and every byte compared.
+
+| 10,000 files, three runs | Floor | `290fff5c` | Trimmed | With a first intake | Goal |
 |---|---|---|---|---|---|
 | Untar | 2.5, 2.6, 2.5 | 9.8/12.7, 11.1/13.8, 9.7/12.6 | 7.7/10.5, 8.3/11.2, 11.1/13.6 | 4.6/7.3, 4.7/7.7, 4.9/8.1 | 4/5 |
 | Eight at once | 1.2, 1.1, 1.1 | 10.4/13.9, 10.4/13.2, 12.0/15.2 | 8.8/11.8, 9.8/12.5, 10.7/13.4 | 4.5/9.4, 4.9/9.6, 5.6/10.4 | 1.4 |
@@ -50,7 +97,7 @@ After `tar` ends, the first file shows elsewhere in 0.2 s and the last in 2.0. T
 | A long burst's commits leave up to 50 ms apart, not 10 | Servers' processor time, export | 0.61, 0.62, 0.67 | Kept. Until readable: 0.86, 0.88, 0.95 |
 | One read of `/proc` for each file | Untar, until it returns | 0.87, 0.88, 0.95 | Kept |
 | An arrival is recorded with its bytes | Receiver's processor time, export; untar | 0.56, 0.64, 0.63; 0.77, 0.85, 0.77 | Kept |
-| Absent names are remembered, a name's digits meet no regular expression, and notes omit empty fields | Untar, until it returns | 0.93, 1.02, 1.03 | Kept, since it is small. **No gain shown.** The profile had promised 30 µs |
+| Absent names are remembered, a name's digits meet no regular expression, and notes omit empty fields | Untar, until it returns | 0.93, 1.02, 1.03 | **No gain shown,** and the cache has since gone. The profile had promised 30 µs |
 | Reading up to 16 blocks ahead, not 4 | A cold read of 512 MiB | 0.88, 1.14, 1.16 | **Taken back.** It cost the reader a third more processor time. It was tried on loopback only, and with fills still one at a time |
 
 ### Commits in a burst
@@ -75,7 +122,7 @@ At first a look served for 2 ms and calls had to be 5 ms apart. Eight writers ne
 An update's whole files are stored before its transaction, which then runs the usual beginning and end of a download for each. So no rule is written twice, and a body that nothing takes is garbage.
 Devices with a budget, with files on demand or with little room go the old way.
 
-| Counts, guarded in `files/costs_test.go` | Before | Now | Aim |
+| Counts | Before | Trimmed | Aim |
 |---|---|---|---|
 | Times that an arrival's entry is written | 4 | 3: as it arrives, once durable, once tidied | 1 |
 | A save's | 5 to 8 | The same | 2 |
@@ -87,7 +134,7 @@ Devices with a budget, with files on demand or with little room go the old way.
 |---|---|---|
 | No record at the first write | 13 µs | Recovery goes by the writer's name and the kind of edit that it stores |
 | No record on tidying | 12 to 18 µs on each device, in the background | The entry's naming its version is what saves a body from a journal that has rotted |
-| Two fsyncs for an arrival | Nothing for the reader, whose five overlap but for the witness | Body, directory, journal, index and witness are five files. Two needs the bytes in the index's frame, and so a new format. Two more are the mirror's, which could go if its mark came with the arrival and a round's own rows began no round |
+| Two fsyncs for an arrival | Nothing for the reader, whose five overlap but for the witness | Body, directory, journal, index and witness are five files. Two needs the bytes in the index's frame, and so a new format. |
 | Looking at a copier only for its latest file | 20 µs under the lock | Built and dropped: `vouch wait` sleeps until the last look, which went from 0.5 s to 2 |
 | Notes written without `encoding/json` | 25 µs, and a ninth of all allocation | A second encoder for one format |
 | Ending the previous file on another goroutine | [A tenth at most](device-speed.md#small-files) | Two thirds of it holds the lock |
