@@ -4,6 +4,7 @@ import (
 	"errors"
 	"os"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -195,6 +196,24 @@ func TestAHeldFileThatEqualsItsLastSaveHoldsNoLaterCopy(t *testing.T) {
 		a.wait()
 		require.Empty(t, s.markOn("copy"))
 	})
+}
+
+func TestAHeldFileThatEqualsItsLastSaveHoldsNoCopyThoughItIsDiscardedAtOnce(t *testing.T) {
+	for range 10 { // The discard races the comparison.
+		inBubble(t, func(t *testing.T, s *servers) {
+			a, good := s.join("a"), strings.Repeat("good ", 1000)
+			a.write("doc", good)
+			a.program().open("doc", overwrite).write(good).closeAndExit(1)
+			a.wait()
+			a.program().read("doc")
+			require.NoError(t, a.Discard("shared/doc"))
+			a.wait()
+			a.program().write("copy", good)
+			a.wait()
+			require.Zero(t, a.Status().Held)
+			require.Empty(t, s.markOn("copy"))
+		})
+	}
 }
 
 func TestAShorterSaveOverAHeldFileThatWasReadIsMarked(t *testing.T) {

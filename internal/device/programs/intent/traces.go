@@ -14,6 +14,7 @@ import (
 	"vouch/internal/device/rules/finished"
 	"vouch/internal/device/rules/held"
 	"vouch/internal/device/store/content"
+	"vouch/internal/device/tree"
 )
 
 // A draft that programs have read leaves a trace, if it is unfinished or turns out to be.
@@ -98,11 +99,12 @@ func (w *Draft) mayShorten(size, sizeBefore int64) bool {
 // reviewBytes reads all of them in the background. If they equal the last save, they can do no harm.
 func (j *Judge) reviewBytes(n Inode, t *held.Trace) {
 	w, changes, source, whole := n.Draft(), n.Draft().Changes, j.core.BytesToCheck(n), t.Print
+	file := j.entryOf(n).Key // A discard may come first, and leaves the inode no name.
 	j.reviews[t] = sync.OnceFunc(func() {
 		if whole.Sum == 0 {
 			whole.Sum = held.SumOf(source, whole.Size)
 		}
-		provesWhole, isGood := held.ShapeOf(source, whole.Size).ProvesWhole, j.isLastSave(n, whole)
+		provesWhole, isGood := held.ShapeOf(source, whole.Size).ProvesWhole, j.isLastSave(file, whole)
 		j.core.Locked(func() {
 			if delete(j.reviews, t); w.Changes == changes {
 				t.Sum, t.IsHarmless = cmp.Or(t.Sum, whole.Sum), t.IsHarmless || provesWhole || isGood
@@ -120,10 +122,13 @@ func (j *Judge) localBytes(n Inode) io.ReaderAt {
 }
 
 // isLastSave runs with the core unlocked.
-func (j *Judge) isLastSave(n Inode, draft held.Print) bool {
+func (j *Judge) isLastSave(file tree.Key, draft held.Print) bool {
+	if file.Folder == nil {
+		return false
+	}
 	var saved *content.Version
 	j.core.Locked(func() {
-		if e := j.entryOf(n); e.GetSaved() != nil && int64(e.Saved.Content.GetSize()) == draft.Size && !e.Saved.Beginning {
+		if e := j.core.Get(file); e.GetSaved() != nil && int64(e.Saved.Content.GetSize()) == draft.Size && !e.Saved.Beginning {
 			saved, _ = j.core.Open(e.Key)
 		}
 	})
