@@ -134,7 +134,7 @@ Devices with a budget, with files on demand or with little room go the old way.
 |---|---|---|
 | No record at the first write | 13 µs | Recovery goes by the writer's name and the kind of edit that it stores |
 | No record on tidying | 12 to 18 µs on each device, in the background | The entry's naming its version is what saves a body from a journal that has rotted |
-| Two fsyncs for an arrival | Nothing for the reader, whose five overlap but for the witness | Body, directory, journal, index and witness are five files. Two needs the bytes in the index's frame, and so a new format. |
+| Two fsyncs for an arrival | Nothing for the reader, whose five overlap but for the witness | Body, directory, journal, index and witness are five files. Two needs the bytes in the index's frame, and so a new format |
 | Looking at a copier only for its latest file | 20 µs under the lock | Built and dropped: `vouch wait` sleeps until the last look, which went from 0.5 s to 2 |
 | Notes written without `encoding/json` | 25 µs, and a ninth of all allocation | A second encoder for one format |
 | Ending the previous file on another goroutine | [A tenth at most](device-speed.md#small-files) | Two thirds of it holds the lock |

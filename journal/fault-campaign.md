@@ -316,6 +316,16 @@ Every remount now uses a copy of the image.
 
 The device's own tests and the independent check found faults in those same builds, so a clean campaign says little outside its limits.
 
+## With the intake in front
+
+At `86c7a4e4`, 31,251 faults from seed 54,000,001 poisoned nothing, and broke promises on four devices.
+
+| Seed | Report | Cause |
+|---|---|---|
+| 54000212, 54000964 | A good save was lost: once discarded as held, and once quarantined with a lost index | A write failed before it changed a byte, and the held file was discarded. The discard outran the check that it equalled its last save, so a later copy of the good file was held. The fault is older than the intake. **Fixed** |
+| 54000561, every time | `wait` returned without a killed run's last file, after a failing disk. It arrived within 2 s, marked | Open |
+| 54001280, every time | Three needless conflict copies of an editor's saves, after the state directory was restored. No run is in that round | Open, and not traced |
+
 ## Limits
 
 It has one sick device, and servers that never fail. The colleague races only in the rounds with editors, where the disk neither rots nor fails,

@@ -23,7 +23,7 @@ The intake is a `vfs.FileSystem` in front of the core. It is also the core's vie
 4. **The core sees each program as it was,** with its pipeline and its ancestors, and at the time of the answer.
 5. **Each call is a checksummed frame in `STATE/intake` before it is answered.** That log is not synced, and counts only within the boot that wrote it: a power cut is as if the program had been slower. It ends with the run, at 8 MiB, 4,096 names or 20 ms of quiet.
    It is not in shared memory, which a container's restart loses, and which would put people's bytes outside the state directory.
-6. **A restart makes the calls that the core lacks.** A draft that the core had half made is dropped and made again. Each program's last file is held, as one whose fate nobody saw. Beside a lost index or a damaged log, the files go to quarantine.
+6. **A restart makes the calls that the core lacks.** A draft that the core had half made is dropped and made again. Each program's last file is held or marked, as one whose fate nobody saw. Beside a lost index or a damaged log, the files go to quarantine.
 7. **A call that the core refuses late is treated like a kill.** The log is synced and kept, and `status` says so. After a full disk the files are made once there is room, and other saves wait for them. After a lost right or a reboot they go to quarantine.
 
 ## How it is tested
