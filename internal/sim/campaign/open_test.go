@@ -20,7 +20,7 @@ func TestAnOldIndexAndJournalRaiseNoFalseAlarm(t *testing.T) {
 
 func TestALoneEditorMakesNoConflictCopyAfterALostState(t *testing.T) {
 	var fault error
-	for _, violation := range violationsOf(t, 540289) {
+	for _, violation := range violationsOf(t, 54001280) {
 		require.Equal(t, FalseConflict, violation.Kind, violation)
 		fault = errors.New(string(violation.Kind))
 	}
