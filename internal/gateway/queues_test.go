@@ -100,24 +100,27 @@ func TestABlockIsReadOnlyOnceItsFetchHasHadItsTurn(t *testing.T) {
 }
 
 func TestContentIsNotSentAgainWhileItWouldBeRefused(t *testing.T) {
-	rpctest.Simulate(t, func(t *testing.T) {
-		const small, large = 512 << 10, 2 << 20
-		c := startGateways(t, 1, gateway.Limits{})
-		d, data := c.join("writer", wire.Permission_WRITE, 0), random(large)
-		d.save(random(10))
-		c.gateways[0].upstream.stall(c.hasRole("meta"))
-		time.Sleep(6 * time.Second) // The lease, and a beat.
-		saving := saveMany(1, small, d)
-		saving.Go(func() error {
-			return d.Put(c.ctx, &wire.PutBlockRequest{Folder: c.folder, Blocks: []*wire.Block{blockcodec.Encode(wire.Sum(data), data)}})
+	const small, large = 512 << 10, 2 << 20
+	// Content is refused from the lease's end, and kept back once a beat has ended the credit.
+	for stalled, wasted := range map[time.Duration]float64{4600 * time.Millisecond: small + large, 6 * time.Second: 0} {
+		rpctest.Simulate(t, func(t *testing.T) {
+			c := startGateways(t, 1, gateway.Limits{})
+			d, data := c.join("writer", wire.Permission_WRITE, 0), random(large)
+			d.save(random(10))
+			c.gateways[0].upstream.stall(c.hasRole("meta"))
+			time.Sleep(stalled)
+			saving := saveMany(1, small, d)
+			saving.Go(func() error {
+				return d.Put(c.ctx, &wire.PutBlockRequest{Folder: c.folder, Blocks: []*wire.Block{blockcodec.Encode(wire.Sum(data), data)}})
+			})
+			time.Sleep(20 * time.Second)
+			require.Less(t, d.cable.sent.Load(), int64(small+large)*11/10)
+			require.InDelta(t, wasted, c.gateways[0].count("wasted_bytes_total"), wasted/100)
+			c.gateways[0].upstream.stalled.Store(nil)
+			require.NoError(t, saving.Wait())
+			d.hears(2)
 		})
-		time.Sleep(20 * time.Second)
-		require.Less(t, d.cable.sent.Load(), int64(small+large)*11/10)
-		require.Zero(t, c.gateways[0].count("wasted_bytes_total"), "its beats had ended the credit")
-		c.gateways[0].upstream.stalled.Store(nil)
-		require.NoError(t, saving.Wait())
-		d.hears(2)
-	})
+	}
 }
 
 func TestContentWaitsForItsTurnOnANewConnectionOrAnIdleOne(t *testing.T) {

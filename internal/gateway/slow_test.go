@@ -91,7 +91,7 @@ func TestAFolderLeavesAHomeOnACrippledLinkAndReturnsOnceThatIsMended(t *testing.
 		for _, d := range members[1:] {
 			require.Len(t, d.download(d.hears(2)[1]), 900_000)
 		}
-		require.Less(t, time.Since(began), 10*time.Second, "promise 4, counted from before the save: each copy takes that link 7 s")
+		require.Less(t, time.Since(began), 6500*time.Millisecond, "leaving takes up to 6.03 s, and one copy would take that link 7")
 		c.gateways[home].upstream.speed.Store(nil)
 		time.Sleep(30 * time.Second) // A crawl is believed for 40.
 		c.eventually(func() bool {
