@@ -326,6 +326,9 @@ At `86c7a4e4`, 31,251 faults from seed 54,000,001 poisoned nothing, and broke pr
 | 54000561, every time | `wait` returned without a killed run's last file, after a failing disk. It arrived within 2 s, marked | Open |
 | 54001280, every time | Three needless conflict copies of an editor's saves, after the state directory was restored. No run is in that round | Open, and not traced |
 
+With that fix, 30,533 faults from seed 54,100,001 poisoned, lost and quarantined nothing. Seeds 54100361, 54100365 and 54101311 made five more such conflict copies, each after a restore.
+Earlier campaigns had none, so that fault may be new.
+
 ## Limits
 
 It has one sick device, and servers that never fail. The colleague races only in the rounds with editors, where the disk neither rots nor fails,
