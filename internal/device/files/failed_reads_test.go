@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"vouch/internal/device/rules/finished"
 	"vouch/internal/wire"
 )
 
@@ -149,6 +150,34 @@ func TestWhatAProgramSavesWithoutAFileThatItCouldNotReadIsHeld(t *testing.T) {
 				theirs, has := b.tree()["frame"]
 				require.Equal(t, c.want == "held", theirs == "old" || !has && strings.Contains(name, " new "))
 			})
+		})
+	}
+}
+
+func TestAFailedReadCountsOnlyAgainstFilesThatWereStillToBeClosed(t *testing.T) {
+	for isClosed, want := range map[bool]string{true: "synced", false: "held"} {
+		inBubble(t, func(t *testing.T, s *servers) {
+			a, b := s.join("a"), s.join("b")
+			a.write("frame", "an old frame")
+			b.write("texture", "grass")
+			settle(b, a)
+			_, err := a.Evict(a.full("texture"), nil)
+			require.NoError(t, err)
+			a.disconnect()
+			program := a.as(newEditor())
+			fates.Store(program.process, finished.Status{})
+			frame := program.open("frame", os.O_WRONLY|os.O_TRUNC).write("new") // It shrinks, so its verdict waits.
+			if isClosed {
+				frame.close()
+			}
+			_, err = program.tryRead("texture")
+			require.ErrorIs(t, err, syscall.EIO)
+			if !isClosed {
+				frame.close()
+			}
+			a.connect()
+			time.Sleep(time.Minute)
+			require.Equal(t, want, a.state("frame"))
 		})
 	}
 }

@@ -24,6 +24,7 @@ type Use struct {
 
 	// committed is one more than the draft's count of changes when a close made it a finished save.
 	committed     uint64
+	hadInputs     uint64        // Likewise, if its program had failed no read by its last close.
 	outlived      *time.Timer   // Takes back the mark of a close that no release follows.
 	opened        int64         // By Tick.
 	passed        *held.Intake  // The last that was looked into.
@@ -93,6 +94,11 @@ func (j *Judge) Flush(h *Handle, closer vfs.Closer) {
 		h.Use.ClosedAt = j.cfg.Stopwatch()
 		h.Use.Closed(finished.ID(closer.Process), closer.Status, j.misled, h.Use.ClosedAt)
 		j.judgeCloseOfMany(h, closer.Asking)
+		if w := h.Inode.Draft(); w != nil {
+			if h.Use.hadInputs = 0; !w.Mapped && !cmp.Or(w.Author, h.Use.program).LacksInput() {
+				h.Use.hadInputs = w.Changes + 1
+			}
+		}
 	}
 }
 
@@ -270,13 +276,13 @@ func (j *Judge) judgeSource(h *Handle) finished.Verdict {
 	return finished.Verdict{}
 }
 
-// lacksInput reports a save that may be all that its program could make without a file. One that it is editing
-// or only adds to is not, and neither is a copier's or version control's, whose files each have a source of their own.
+// lacksInput reports a save that may be all that its program could make without a file. One that it had closed by then,
+// is editing or only adds to is not, and neither is a copier's or version control's, whose files each have a source of their own.
 func (j *Judge) lacksInput(h *Handle) bool {
 	w, e := h.Inode.Draft(), j.entryOf(h.Inode)
 	program := cmp.Or(w.Author, h.Use.program)
 	isAppend := w.Author == nil && j.savedSize(h.Inode) > 0
-	if e.Entry == nil || !program.LacksInput() || isAppend || program.Edits(j.TargetOf(e)) {
+	if e.Entry == nil || !program.LacksInput() || h.Use.hadInputs == w.Changes+1 || isAppend || program.Edits(j.TargetOf(e)) {
 		return false
 	}
 	return h.Use.FollowsItsInput(j.describeSave(h)) && !habits.BringsTrees.Of(string(w.Writer))
