@@ -1,0 +1,71 @@
+package files_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"vouch/internal/device/files"
+	"vouch/internal/testbed/known"
+)
+
+// meetMarkerLate changes "doc" on a device that has yet to read a colleague's save of it and their marker.
+// It returns once the marker shows, with more of the log to come. A device's first change after an outage waits for all of that.
+func meetMarkerLate(s *servers, isFirstChange bool, change func(a *member)) (a, b *member) {
+	a, b = s.join("a"), s.join("b")
+	b.write("doc", "old")
+	settle(b, a)
+	a.disconnect()
+	a.delay = func() { time.Sleep(time.Second) }
+	if a.connect(); !isFirstChange {
+		a.write("other", "work")
+	}
+	time.Sleep(time.Minute)
+	backlog := func(prefix string) { // Each of its updates takes a second.
+		for i := range 10 {
+			b.mkdir(fmt.Sprint(prefix, i))
+			b.wait()
+		}
+	}
+	backlog("before")
+	b.write("doc", "new")
+	b.mkdir("DONE")
+	backlog("after")
+	require.Equal(s.t, "old", a.read("doc"))
+	change(a)
+	require.Eventually(s.t, func() bool { return a.look("DONE") == nil }, time.Minute, 100*time.Millisecond)
+	require.Error(s.t, a.look("after9"))
+	return a, b
+}
+
+func TestAChangeHereHidesNothingPastAMarkerWhileTheLogIsLate(t *testing.T) {
+	for name, c := range map[string]struct {
+		change func(a *member)
+		path   string
+		copies int
+	}{
+		"touch": {func(a *member) {
+			require.NoError(a.t, a.setAttr("doc", files.Change{Mtime: new(time.Now().Add(-time.Hour))}))
+		}, "doc", 0},
+		"move": {func(a *member) { a.rename("doc", "moved") }, "moved", 0},
+		"save": {func(a *member) { a.write("doc", "mine") }, "doc", 1},
+	} {
+		for _, isFirstChange := range []bool{false, true} {
+			t.Run(fmt.Sprint(name, ", first change ", isFirstChange), func(t *testing.T) {
+				inBubble(t, func(t *testing.T, s *servers) {
+					a, b := meetMarkerLate(s, isFirstChange, c.change)
+					var wrong error
+					if text := a.read(c.path); text != "new" {
+						wrong = fmt.Errorf("%q beside the marker", text)
+					}
+					require.Equal(t, "new", requireSame(a, b)[c.path])
+					require.Len(t, a.Conflicts(), c.copies)
+					require.NoError(t, a.Audit())
+					known.Fails(t, "beside the marker", wrong)
+				})
+			})
+		}
+	}
+}
