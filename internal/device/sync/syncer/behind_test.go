@@ -43,7 +43,9 @@ func (*lister) LearnSnapshot(_ uint64, fetch func([]byte) (*wire.SnapshotReply, 
 func TestADeviceThatCatchesUpForLongSaysSo(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s := New(Config{})
+		s.mu.Lock()
 		s.core, s.live = new(learner), &session{ctx: t.Context()}
+		s.mu.Unlock()
 		pages := func(count int) {
 			for range count {
 				s.onUpdate(&wire.Update{More: true})
@@ -71,7 +73,9 @@ func TestADeviceThatListsItsFilesForLongSaysSo(t *testing.T) {
 		ended, end := context.WithCancel(t.Context())
 		end()             // No page is asked for.
 		s.reach.mu.Lock() // Its timer is running.
+		s.mu.Lock()
 		s.core = new(lister)
+		s.mu.Unlock()
 		s.reach.mu.Unlock()
 		go func() { _ = s.learnSnapshot(ended, 1) }()
 		time.Sleep(15 * time.Second)
@@ -84,7 +88,9 @@ func TestADeviceThatListsItsFilesForLongSaysSo(t *testing.T) {
 func TestAStarvedDeviceSaysSoBeforeItIsLate(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s, starved := New(Config{}), false
+		s.mu.Lock()
 		s.core, s.live, s.starved = new(learner), &session{ctx: t.Context()}, func() bool { return starved }
+		s.mu.Unlock()
 		s.contact.made(&wire.Welcome{TimeNs: time.Now().UnixNano()})
 		time.Sleep(time.Minute)
 		arrives := func(age time.Duration) string {

@@ -29,7 +29,9 @@ func (a *applier) LearnSnapshot(uint64, func([]byte) (*wire.SnapshotReply, error
 func TestAFoldersSnapshotsNeverOverlap(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		core, s := &applier{applied: make(chan struct{})}, New(Config{})
+		s.mu.Lock()
 		s.core, s.live = core, &session{ctx: t.Context()}
+		s.mu.Unlock()
 		defer close(core.applied)
 		for range 3 { // It is removed, and added again.
 			s.mu.Lock()
@@ -60,7 +62,9 @@ func (l *learner) Learn(*wire.Update) error {
 func TestADownloadLimitHoldsUpNoNews(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		core, s := new(learner), New(Config{})
+		s.mu.Lock()
 		s.core, s.live = core, &session{ctx: t.Context()}
+		s.mu.Unlock()
 		s.SetLimits(0, 64<<10)
 		began := time.Now()
 		for range 2 {
