@@ -24,7 +24,7 @@ These are three runs on an otherwise idle 32-core virtual machine, just before `
 | A lone save, median ms | | 14.8 | 9.6, 11.4, 10.7 | 8 |
 | 1 GiB, straight after the 22,000 small files | | | 5.7/7.0, 5.3/6.6, 4.1/11.8 | |
 
-The last row is far from [the 1.9 s](../docs/performance.md) of a fresh pair, and we have not found why.
+The last row is far from [the 1.9 s](../docs/performance.md) of a fresh pair, and we have not found why. `vouch-sim bench` still gives that on the final build, so the cause is in what came just before.
 
 Builds and peers took turns only on a shared machine, so judge these by their ratios. They are 3,000 files and 256 MiB, at `86c7a4e4`, as the median and the worst of three. The peers ran on loopback, with discovery, relays, reports and upgrades off.
 

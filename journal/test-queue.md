@@ -36,3 +36,17 @@ errors pass and one that does not, each kept a name of their own. No script's ac
 **A find.** During the first run one script died of SIGKILL. The old harness ended each child's process group by its number, even minutes after the child had gone. This kernel has 32,768 numbers,
 and the tests used 1,200 a second, so a number came round in half a minute. That is the likely cause, and may be that of two deaths in earlier runs that nobody traced; the sender was not caught.
 Both the harness and the queue now kill by mount namespace, through a handle on the process.
+
+## A second look at the cost
+
+With the redesigns a whole run has 6,400 s of processor time on simulated clocks, 15,300 on the real one and 1,500 in the quiet phase, which is 12 minutes of 32 cores by itself.
+
+| Tried | On three of `device/files`' seeded tests, 171 s of processor time |
+|---|---|
+| `GOGC=400` | 153 s |
+| `GOMAXPROCS=4` | 139 s |
+
+Over half of their profile is the race detector, and dropping that would weaken them, so neither is used. The product's start, 20 ms a command, is a fifth of a short test on a real mount.
+The dearest single test is `TestSavesFlowThroughAnyPartialCutOfOneServer`, at 1,100 s.
+
+**A test that passed only where it was written.** The waiting specimen records the boot of its machine, and under any other its kill passes for a power cut. It now opens under that boot.
