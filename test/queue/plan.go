@@ -34,6 +34,11 @@ var racedTests = strings.Join([]string{
 	"TestSavesMadeDuringAStoppageFollowThoseThatItsRecoveryLost", "TestAWipeSparesOpenFilesAndDatabasesWithWorkInTheirJournals",
 }, "|")
 
+// queueTests also run on the real clock. They are named in full, since only a test that compares no time may.
+var queueTests = strings.Join([]string{
+	"TestCommitsOnAnyGatewayWaitForAFullLinkAndOtherFoldersDoNot", "TestFrozenMembersDoNotHoldAFolderForLong", "TestAHeavyFolderLeavesRoomForOthersCommits",
+}, "|")
+
 // plan gives every test of every package a job, and some a second one under other conditions.
 // Any package that is not named here counts as on the real clock.
 func plan(p programs, cores int) ([]phase, error) {
@@ -70,7 +75,7 @@ func plan(p programs, cores int) ([]phase, error) {
 		}
 	}
 	// On a simulated clock work takes no time, and there is no TCP. So the limits of a gateway's queues are also tried on the real ones.
-	third.jobs = append(third.jobs, pl.each(job{name: "on the real clock", dir: "internal/gateway", parallel: cores/10 + 1, flags: []string{"-real-clock"}}, "ForAFullLink|FrozenMembers|AHeavyFolder")...)
+	third.jobs = append(third.jobs, pl.each(job{name: "on the real clock", dir: "internal/gateway", parallel: cores/10 + 1, flags: []string{"-real-clock"}}, queueTests)...)
 	return []phase{first, second, third}, pl.err
 }
 
