@@ -174,7 +174,7 @@ func TestALayeredBlockIsNamedAgainAtNoCost(t *testing.T) {
 		}
 		stored, hash := c.storedBytes(), wire.Sum(file.text())
 
-		missing, err := other.Missing(c.ctx, &wire.MissingRequest{Folder: c.folder, Hashes: hash[:]})
+		missing, err := other.Missing(c.ctx, &wire.MissingRequest{Folder: c.folder, Hashes: hash[:], Lengths: []uint32{uint32(len(file.text()))}})
 		require.NoError(t, err)
 		require.Empty(t, missing.Hashes)
 		other.requireTaken(inheriting(other.create(file.texts[1])))
@@ -217,7 +217,7 @@ func TestAnUploadReachesACommitThatGoesThroughAnotherGateway(t *testing.T) {
 		file, elsewhere := c.join("writer", wire.Permission_WRITE, 0).beginFile(random(editedSize)), c.join("other", wire.Permission_WRITE, 1)
 		request := file.upload(appended(file.text(), 10))
 		for range 4 {
-			_, err := file.Missing(c.ctx, &wire.MissingRequest{Folder: c.folder, Hashes: request.Ops[0].Content.Hashes})
+			_, err := file.Missing(c.ctx, &wire.MissingRequest{Folder: c.folder, Hashes: request.Ops[0].Content.Hashes, Lengths: []uint32{uint32(request.Ops[0].Content.Size)}})
 			require.NoError(t, err)
 		}
 		elsewhere.requireTaken(request)

@@ -124,17 +124,6 @@ func (s *Server) noteWaste(request *wire.CommitRequest, outcomes []*wire.Outcome
 	}
 }
 
-// lengthsIn returns a length for each hash. An older client gives none, and asks about one file, whose last block alone can be short.
-func lengthsIn(request *wire.MissingRequest) []uint32 {
-	lengths := make([]uint32, len(request.Hashes)/wire.HashSize)
-	if copy(lengths, request.Lengths) == 0 {
-		for i := range len(lengths) - 1 {
-			lengths[i] = wire.BlockSize
-		}
-	}
-	return lengths
-}
-
 func (s *Server) usage(ctx context.Context, c *session, request *wire.UsageRequest) (*wire.UsageReply, error) {
 	if len(request.Folders) == 0 {
 		return &wire.UsageReply{}, nil

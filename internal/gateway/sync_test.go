@@ -147,7 +147,7 @@ func TestAMemberSuppliesABlockThatNoServerHas(t *testing.T) {
 		data := random(1000)
 		hash := holder.create(data).Content.Hashes
 		missing := func() []byte {
-			reply, err := holder.Missing(c.ctx, &wire.MissingRequest{Folder: c.folder, Hashes: hash})
+			reply, err := holder.Missing(c.ctx, &wire.MissingRequest{Folder: c.folder, Hashes: hash, Lengths: []uint32{uint32(len(data))}})
 			require.NoError(t, err)
 			return reply.Hashes
 		}

@@ -38,7 +38,7 @@ func (c *cluster) writes(to rpc.Caller, op *wire.Op, data []byte) map[string]err
 	return map[string]error{
 		"commit":  try(c, to, wire.GatewayCommit, &wire.CommitRequest{Folder: c.folder, Ops: []*wire.Op{op}, Blocks: blocks}),
 		"put":     try(c, to, wire.GatewayPut, &wire.PutBlockRequest{Folder: c.folder, Blocks: blocks}),
-		"missing": try(c, to, wire.GatewayMissing, &wire.MissingRequest{Folder: c.folder, Hashes: op.Content.Hashes}),
+		"missing": try(c, to, wire.GatewayMissing, &wire.MissingRequest{Folder: c.folder, Hashes: op.Content.Hashes, Lengths: []uint32{uint32(op.Content.Size)}}),
 	}
 }
 
@@ -246,7 +246,8 @@ func TestBadInputChangesNothing(t *testing.T) {
 			"long block":    put(&wire.Block{Hash: hash, Data: make([]byte, wire.BlockSize+1)}),
 			"long request":  put(full, full, full),
 			"get, no hash":  try(c, conn, wire.GatewayGet, &wire.GetBlockRequest{Folder: c.folder}),
-			"ragged hashes": try(c, conn, wire.GatewayMissing, &wire.MissingRequest{Folder: c.folder, Hashes: hash[1:]}),
+			"ragged hashes": try(c, conn, wire.GatewayMissing, &wire.MissingRequest{Folder: c.folder, Hashes: hash[1:], Lengths: []uint32{1}}),
+			"no lengths":    try(c, conn, wire.GatewayMissing, &wire.MissingRequest{Folder: c.folder, Hashes: hash}),
 		})
 		for _, name := range []string{"..", "a/b", ""} {
 			named := good.CloneVT()
@@ -254,7 +255,7 @@ func TestBadInputChangesNothing(t *testing.T) {
 			require.ErrorContains(t, d.commit(c.ctx, named), "name")
 		}
 		require.Zero(t, c.head())
-		missing, err := d.Missing(c.ctx, &wire.MissingRequest{Folder: c.folder, Hashes: hash})
+		missing, err := d.Missing(c.ctx, &wire.MissingRequest{Folder: c.folder, Hashes: hash, Lengths: []uint32{uint32(len(data))}})
 		require.NoError(t, err)
 		require.Equal(t, hash, missing.Hashes)
 		require.NoError(t, commit(good, &wire.Block{Hash: hash, Data: data}), "the connection is still good")

@@ -21,10 +21,10 @@ import (
 const parallelStores = 4
 
 func (s *Server) missing(ctx context.Context, c *session, request *wire.MissingRequest) (*wire.MissingReply, error) {
-	if len(request.Hashes)%wire.HashSize != 0 || len(request.Later) != len(request.LaterLengths)*wire.HashSize {
-		return nil, errHashSize
+	if len(request.Hashes) != len(request.Lengths)*wire.HashSize || len(request.Later) != len(request.LaterLengths)*wire.HashSize {
+		return nil, rpc.Errorf(rpc.Invalid, "each block needs a length, and a hash of %d bytes", wire.HashSize)
 	}
-	folder, hashes, lengths := request.Folder, wire.SplitHashes(request.Hashes), lengthsIn(request)
+	folder, hashes, lengths := request.Folder, wire.SplitHashes(request.Hashes), request.Lengths
 	sh, err := s.servingShard(folder)
 	if err != nil {
 		return nil, err

@@ -35,16 +35,9 @@ func (g *group) see(mark *wire.HistoryMark) {
 }
 
 func (g *group) witness(ctx context.Context, leader *rpc.Conn, asked *wire.HistoryMark) (*wire.WitnessReply, error) {
-	request := &wire.WitnessRequest{Group: g.id, Seen: g.seen.Load(), Asked: asked}
-	reply, err := wire.MetaWitness.Do(ctx, leader, request)
-	switch {
-	case rpc.CodeOf(err) != rpc.Invalid:
-		g.see(reply.GetMark())
-		return reply, err
-	case request.Seen == nil: // A leader of an earlier release, as in an upgrade.
-		return &wire.WitnessReply{Lacks: asked != nil}, nil
-	}
-	return nil, rpc.Errorf(rpc.Unavailable, "%s is of an earlier release than its group %d, so it has lost commits", leader.Peer().Name, g.id)
+	reply, err := wire.MetaWitness.Do(ctx, leader, &wire.WitnessRequest{Group: g.id, Seen: g.seen.Load(), Asked: asked})
+	g.see(reply.GetMark())
+	return reply, err
 }
 
 // vet shows a leader the client's mark, once on each connection, since a server that goes back closes them.
@@ -76,7 +69,7 @@ func (c *Client) witness(ctx context.Context, id uint32, asked *wire.HistoryMark
 	return reply, err
 }
 
-// Mark names a group's history as it is now. It is nil until the group's servers are all upgraded.
+// Mark names a group's history as it is now.
 func (c *Client) Mark(ctx context.Context, id uint32) (*wire.HistoryMark, error) {
 	reply, err := c.witness(ctx, id, nil)
 	return reply.GetMark(), err

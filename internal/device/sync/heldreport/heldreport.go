@@ -134,7 +134,7 @@ func (t *Teller) exchange(ctx context.Context, list *wire.HeldFiles) (answered b
 		}
 		t.log.Warn("an administrator has decided on a held file", "order", file.Verb(), "path", string(file.Path), "error", err)
 	}
-	return err == nil || rpc.CodeOf(err) == rpc.Invalid // As from an earlier release.
+	return err == nil || rpc.CodeOf(err) == rpc.Invalid // The same list would be refused again.
 }
 
 // list keeps an accepted file until the servers have it, since its machine may go once nothing is listed.
