@@ -50,3 +50,19 @@ Over half of their profile is the race detector, and dropping that would weaken 
 The dearest single test is `TestSavesFlowThroughAnyPartialCutOfOneServer`, at 1,100 s.
 
 **A test that passed only where it was written.** The waiting specimen records the boot of its machine, and under any other its kill passes for a power cut. It now opens under that boot.
+
+## Where the real clock's time goes
+
+A profile of 487 jobs is flat. Nearly each case has a cluster of its own, of nine servers and two devices, and that costs about 5 s of processor time: half in the kernel, mostly for wake-ups and page faults. No function has 2%.
+(A first profile at 19 samples a second showed only the compiler, since few of the tests' threads live for 50 ms.)
+
+| On one test of nine cases, under load | Processor time, s | |
+|---|---|---|
+| As it was | 41 to 49 | |
+| Servers collect less while their heaps are small | 43, 44, beside 44, 45 | No gain |
+| **No collection while the program starts** | 37, 43, beside 41, 49 | Kept, as `cmd/vouch/early`. The start's 2.3 MB had just set one off, which made a thread for each core. `vouch version` took 34 ms of processor time, and 15 without it |
+| `GOMAXPROCS=4` | 35, 37 | Not used: it tests less |
+
+Only sharing a cluster among cases would halve the cost, and then one case's leftovers could hide another's fault.
+
+**A test of time ran on the real clock by mistake,** and failed a whole run with 100 ms against 75. It was written for the simulated clock, and its name happened to match the pattern that picks three of the gateway's tests for a second run. Those are now named in full. Its limit on the simulated clock is unchanged.

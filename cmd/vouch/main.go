@@ -9,6 +9,7 @@ import _ "vouch/internal/cli/devicecmd"
 import (
 	"os"
 
+	_ "vouch/cmd/vouch/early"
 	"vouch/internal/cli"
 	"vouch/internal/cli/cliutil"
 )
