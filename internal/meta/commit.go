@@ -18,9 +18,6 @@ import (
 // Scouting in turn wakes no other thread. It stops once it has taken this long.
 const scoutingInTurn = time.Millisecond
 
-// wakeUps is how often the network or the disk wakes a commit here: as it comes, and once it is replicated.
-const wakeUps = 2
-
 // errUnlogged answers an administrator's program from before the log of decisions, which dates no commit.
 var errUnlogged = rpc.Errorf(rpc.Invalid, "this vouch is too old, and a restore would not repeat its order: upgrade it, and run the command again")
 
@@ -57,7 +54,6 @@ func (s *Server) submit(calls []commitCall, ended func()) {
 	stack.Reserve()
 	slices.SortStableFunc(calls, func(a, b commitCall) int { return cmp.Compare(a.Shard, b.Shard) })
 	var scouts sync.WaitGroup
-	var submitted time.Time
 	began, proposals := time.Now(), make([]replica.Proposal, 0, len(calls))
 	for len(calls) > 0 {
 		n := 1
@@ -67,7 +63,7 @@ func (s *Server) submit(calls []commitCall, ended func()) {
 		part, command := calls[:n], &wire.ShardCommand{}
 		calls, proposals = calls[n:], append(proposals, replica.Proposal{Group: part[0].Shard, Done: func(result any, err error) {
 			ended()
-			s.answer(part, submitted, command.Reign, result, err)
+			s.answer(part, command.Reign, result, err)
 		}})
 		if p := &proposals[len(proposals)-1]; time.Since(began) < scoutingInTurn {
 			p.Command = s.compose(command, part)
@@ -76,7 +72,6 @@ func (s *Server) submit(calls []commitCall, ended func()) {
 		}
 	}
 	scouts.Wait()
-	submitted = time.Now()
 	s.host.Submit(proposals)
 }
 
@@ -99,7 +94,7 @@ func (s *Server) compose(command *wire.ShardCommand, calls []commitCall) []byte 
 }
 
 // answer shares out one command's outcome.
-func (s *Server) answer(calls []commitCall, submitted time.Time, reign uint64, result any, err error) {
+func (s *Server) answer(calls []commitCall, reign uint64, result any, err error) {
 	if err != nil {
 		for _, call := range calls {
 			call.answer(nil, redirect(err))
@@ -109,12 +104,8 @@ func (s *Server) answer(calls []commitCall, submitted time.Time, reign uint64, r
 	}
 	applied := result.(*folder.Result)
 	replies, mark := applied.Replies, s.markAt(calls[0].Shard, reign, applied.Index)
-	queued := wakeUps*s.processors.Wait() + s.host.Backlog(calls[0].Shard)
 	for _, call := range calls {
 		own := replies[:len(call.Commits)]
-		for _, reply := range own {
-			reply.QueuedNs = int64(queued + submitted.Sub(call.came))
-		}
 		replies = replies[len(own):]
 		s.metrics.committed(own, time.Since(call.came))
 		s.outgoing.Hold(call.conn)

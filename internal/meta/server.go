@@ -23,25 +23,23 @@ import (
 	"vouch/internal/meta/signing"
 	"vouch/internal/meta/tunnel"
 	"vouch/internal/rpc"
-	"vouch/internal/runqueue"
 	"vouch/internal/wire"
 )
 
 // Server is one metadata server.
 type Server struct {
-	cfg        Config
-	host       *replica.Host
-	peers      *metaclient.Client // Also holds the newest map that this server knows.
-	keys       *signing.Keys
-	metrics    *metrics
-	control    controlGroup
-	changes    changeLogs
-	rewinds    rewinds
-	processors runqueue.Gauge
-	rounds     rounds
-	mapFile    mapFile
-	witnesses  witnesses
-	readers    *semaphore.Weighted
+	cfg       Config
+	host      *replica.Host
+	peers     *metaclient.Client // Also holds the newest map that this server knows.
+	keys      *signing.Keys
+	metrics   *metrics
+	control   controlGroup
+	changes   changeLogs
+	rewinds   rewinds
+	rounds    rounds
+	mapFile   mapFile
+	witnesses witnesses
+	readers   *semaphore.Weighted
 	// outgoing holds the replies and events of a round, so that each gateway gets one packet.
 	outgoing rpc.Gatherer
 	// mapConfirmed is closed once a quorum has vouched for the map.

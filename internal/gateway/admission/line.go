@@ -59,7 +59,6 @@ type Line[K comparable] struct {
 	peers            []*Peer  // Those that commits wait for.
 	epoch, swept     time.Time
 	receivers
-	sufferers sufferers
 }
 
 type share struct {

@@ -44,19 +44,6 @@ func TestItTakesThreeLateDevicesToShrinkTheLimit(t *testing.T) {
 	}
 }
 
-func TestItTakesTwoLateFoldersToShrinkAShardsLimit(t *testing.T) {
-	for keys := 1; keys <= 2; keys++ {
-		now, line, shard := time.Unix(1e9, 0), Line[int]{Limit: Deliveries()}, NewShard()
-		for i := range 100 {
-			commit := &Ticket{Work: Work{Shard: shard, Ops: 1}}
-			line.Join(now, i%keys, commit)
-			now = now.Add(time.Millisecond)
-			line.Commit(now, commit, time.Millisecond+time.Duration(min(i, 1))*time.Second)
-		}
-		require.Equal(t, keys == 2, shard.size(now) == shard.limit.Least)
-	}
-}
-
 // crowd has so many keys wait for 16 shards.
 func crowd(keys int) (turn func()) {
 	now, line, held := time.Unix(1e9, 0), &Line[int]{Limit: Deliveries()}, []func(){}

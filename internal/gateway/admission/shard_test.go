@@ -17,7 +17,7 @@ func TestAShardThatIsUnevenButHasNoQueueHoldsNoCommitBack(t *testing.T) {
 	offer = func() {
 		commit := &Ticket{Work: Work{Shard: shard, Ops: 1}}
 		stored, proposed := 2*time.Millisecond+around(25*time.Millisecond), 3*time.Millisecond+around(25*time.Millisecond)
-		commit.OnTurn = func() { f.after(stored+proposed, func() { line.Commit(f.now, commit, stored+proposed) }) }
+		commit.OnTurn = func() { f.after(stored+proposed, func() { line.Commit(f.now, commit) }) }
 		if line.Join(f.now, random.IntN(4), commit); !commit.Holds() {
 			waited++
 		}
@@ -39,7 +39,7 @@ func TestAShardsQueueDoesNotGrowInALongOverload(t *testing.T) {
 			began := f.now
 			f.serve(&f.shards[0], func() {
 				took = f.now.Sub(began)
-				line.Commit(f.now, commit, took)
+				line.Commit(f.now, commit)
 				offer(folder)
 			})
 		}
@@ -49,7 +49,7 @@ func TestAShardsQueueDoesNotGrowInALongOverload(t *testing.T) {
 		offer(folder)
 	}
 	f.runUntil(f.now.Add(time.Minute))
-	require.Less(t, took, 150*time.Millisecond)
+	require.Less(t, took, shard.limit.Span+100*time.Millisecond)
 }
 
 func TestAnotherGatewaysCommitWaitsForNoShardHere(t *testing.T) {
@@ -65,24 +65,6 @@ func TestAnotherGatewaysCommitWaitsForNoShardHere(t *testing.T) {
 	}
 }
 
-func TestAStallShrinksNothingAndAStandingQueueDoes(t *testing.T) {
-	now, line, shard := time.Unix(1e9, 0), Line[int]{Limit: Deliveries()}, NewShard()
-	roundOfLateCommits := func() (size int) {
-		commits := make([]Ticket, shard.limit.Floor/proposalOps)
-		for i := range commits {
-			commits[i].Work = Work{Shard: shard, Ops: 1}
-			line.Join(now, i, &commits[i])
-		}
-		now = now.Add(time.Second)
-		for i := range commits {
-			line.Commit(now, &commits[i], time.Second)
-		}
-		return shard.size(now)
-	}
-	require.Equal(t, 2*shard.limit.Floor, roundOfLateCommits())
-	require.Less(t, roundOfLateCommits(), shard.limit.Floor)
-}
-
 func TestOnlyALinesOwnUnsentBytesShrinkIt(t *testing.T) {
 	for unsent, shrinks := range map[int]bool{8 << 20: true, 1 << 30: false} {
 		now, line, commit := time.Unix(1e9, 0), Line[int]{Limit: Deliveries()}, &Ticket{Work: Work{Bytes: 4 << 20}}
@@ -90,4 +72,19 @@ func TestOnlyALinesOwnUnsentBytesShrinkIt(t *testing.T) {
 		line.Sending(now, unsent, 300*time.Millisecond)
 		require.Equal(t, shrinks, line.Size(now) < line.Floor/2)
 	}
+}
+
+// These are the times of a crowded fleet after a fault. Admitting less shortens none of them.
+func TestABacklogDrainsThroughAShardThatIsOnlySlow(t *testing.T) {
+	const took, backlog = 300 * time.Millisecond, 2000
+	f := newFleet("")
+	line, shard, left := &f.gateways[0].line, NewShard(), backlog
+	for i := range backlog {
+		commit := &Ticket{Work: Work{Shard: shard, Ops: 1}}
+		commit.OnTurn = func() { f.after(took, func() { line.Commit(f.now, commit); left-- }) }
+		line.Join(f.now, i%50, commit)
+	}
+	f.after(10*time.Second, func() {})
+	f.runUntil(f.now.Add(10 * time.Second))
+	require.Zero(t, left)
 }

@@ -34,9 +34,9 @@ func (p *Place[K]) Deliver(bytes int) {
 	p.leave(func(now time.Time) { p.window.line.Finish(now, bytes) })
 }
 
-// Commit is Leave for a commit that queued so long for processors.
-func (p *Place[K]) Commit(queued time.Duration) {
-	p.leave(func(now time.Time) { p.window.line.Commit(now, p.ticket, queued) })
+// Commit is Leave for a commit that its shard has taken.
+func (p *Place[K]) Commit() {
+	p.leave(func(now time.Time) { p.window.line.Commit(now, p.ticket) })
 }
 
 // Owe is as in admission.Line. settle may be repeated.

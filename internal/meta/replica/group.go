@@ -35,8 +35,6 @@ type group struct {
 	// replacing is held to swap the whole state, and shared to read it.
 	replacing sync.RWMutex
 	readable  atomic.Bool
-	// committed is when the oldest of the entries that are being applied was ready for that.
-	committed atomic.Pointer[time.Time]
 
 	// Under the run's lock.
 	replica  *consensus.Replica
@@ -45,7 +43,6 @@ type group struct {
 	proposed []*request // In log order.
 	barriers barriers
 	applies  []*consensus.Apply // Not yet handed to the applier.
-	heldAt   time.Time          // When the first of those came.
 	applying bool
 	applyDue bool                         // Without waiting for more.
 	hasTurn  bool                         // As a follower.
@@ -244,9 +241,6 @@ func (g *group) Write(w *consensus.Write) {
 
 // Apply implements consensus.Effects.
 func (g *group) Apply(a *consensus.Apply) {
-	if g.applies == nil {
-		g.heldAt = time.Now()
-	}
 	g.applies = append(g.applies, a)
 	for _, e := range a.Entries {
 		g.held.entries++
@@ -271,7 +265,6 @@ func (g *group) startApplying(applied uint64) {
 			}
 		}
 		g.applies, g.applying, g.applyDue, g.hasTurn = nil, true, false, false
-		g.committed.Store(new(g.heldAt))
 		switch {
 		case job.requests != nil && g.held.bytes < smallJobBytes:
 			g.run.due = append(g.run.due, job)

@@ -2,7 +2,6 @@ package replica
 
 import (
 	"context"
-	"time"
 
 	"vouch/internal/rpc"
 )
@@ -123,16 +122,6 @@ func (h *Host) Submit(proposals []Proposal) {
 	for _, p := range proposals[taken:] {
 		p.Done(nil, h.unavailable(p.Group, "", *h.outage.Load()))
 	}
-}
-
-// Backlog is how long ago the commands that are being applied were committed. Only a Proposal's Done may call it.
-func (h *Host) Backlog(group uint32) time.Duration {
-	if g, err := h.group(group); err == nil {
-		if at := g.committed.Load(); at != nil {
-			return time.Since(*at)
-		}
-	}
-	return 0
 }
 
 func checkCommand(command []byte) error {
