@@ -2,7 +2,9 @@ package meta_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -64,6 +66,34 @@ func TestEachOfACrowdLearnsItsOwnAccess(t *testing.T) {
 					assert.Equal(t, fmt.Sprint("d", i), reply.Device.Name)
 					assert.Equal(t, folders[i%3].Id, reply.Grants[0].Folder.Id)
 				}
+			})
+		}
+		crowd.Wait()
+	})
+}
+
+func TestEachOfACrowdCatchesUpFromItsOwnCursor(t *testing.T) {
+	inCluster(t, 2, func(t *testing.T, c *cluster) {
+		var requests []*wire.LogRequest
+		for f := range 4 {
+			folder := c.newFolder(fmt.Sprint(f))
+			for i := range 5 {
+				c.commit(folder, create(fmt.Sprint(i), "x"))
+			}
+			log, err := c.gateway.Log(c.ctx, &wire.LogRequest{Folder: folder})
+			require.NoError(t, err)
+			requests = append(requests, &wire.LogRequest{Folder: folder}, &wire.LogRequest{Folder: folder, After: &wire.Cursor{Seq: 99}})
+			for _, r := range log.Revisions {
+				requests = append(requests, &wire.LogRequest{Folder: folder, After: r.Cursor()})
+			}
+		}
+		var crowd sync.WaitGroup
+		for _, request := range slices.Repeat(requests, 3) {
+			crowd.Go(func() {
+				got, err := c.gateway.CatchUp(c.ctx, request)
+				want, alone := c.gateway.Log(c.ctx, request)
+				assert.NoError(t, errors.Join(err, alone))
+				assert.True(t, want.EqualVT(got))
 			})
 		}
 		crowd.Wait()

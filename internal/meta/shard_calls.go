@@ -16,6 +16,7 @@ func (s *Server) registerShardCalls(mux *rpc.Mux) {
 	wire.MetaSelect.Handle(mux, s.changeSelection)
 	wire.MetaHeads.Handle(mux, s.heads)
 	wire.MetaLog.Handle(mux, folderRead(s, folder.Log))
+	wire.MetaLogs.Handle(mux, s.logs)
 	wire.MetaSnapshot.Handle(mux, folderRead(s, folder.Snapshot))
 	wire.MetaHistory.Handle(mux, folderRead(s, folder.History))
 	wire.MetaFind.Handle(mux, folderRead(s, folder.Find))

@@ -112,6 +112,104 @@ func (x *AccessesReply) GetReplies() []*AccessReply {
 	return nil
 }
 
+// LogsRequest is for folders of one shard.
+type LogsRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	All           []*LogRequest          `protobuf:"bytes,1,rep,name=all,proto3" json:"all,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LogsRequest) Reset() {
+	*x = LogsRequest{}
+	mi := &file_crowds_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LogsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LogsRequest) ProtoMessage() {}
+
+func (x *LogsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_crowds_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LogsRequest.ProtoReflect.Descriptor instead.
+func (*LogsRequest) Descriptor() ([]byte, []int) {
+	return file_crowds_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *LogsRequest) GetAll() []*LogRequest {
+	if x != nil {
+		return x.All
+	}
+	return nil
+}
+
+// LogsReply answers for the first of them, and for at least one. One that could not be read ends it, and has no reply.
+type LogsReply struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Replies       []*LogReply            `protobuf:"bytes,1,rep,name=replies,proto3" json:"replies,omitempty"`
+	Failed        bool                   `protobuf:"varint,2,opt,name=failed,proto3" json:"failed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LogsReply) Reset() {
+	*x = LogsReply{}
+	mi := &file_crowds_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LogsReply) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LogsReply) ProtoMessage() {}
+
+func (x *LogsReply) ProtoReflect() protoreflect.Message {
+	mi := &file_crowds_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LogsReply.ProtoReflect.Descriptor instead.
+func (*LogsReply) Descriptor() ([]byte, []int) {
+	return file_crowds_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *LogsReply) GetReplies() []*LogReply {
+	if x != nil {
+		return x.Replies
+	}
+	return nil
+}
+
+func (x *LogsReply) GetFailed() bool {
+	if x != nil {
+		return x.Failed
+	}
+	return false
+}
+
 type Instance struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Device        string                 `protobuf:"bytes,1,opt,name=device,proto3" json:"device,omitempty"`
@@ -122,7 +220,7 @@ type Instance struct {
 
 func (x *Instance) Reset() {
 	*x = Instance{}
-	mi := &file_crowds_proto_msgTypes[2]
+	mi := &file_crowds_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -134,7 +232,7 @@ func (x *Instance) String() string {
 func (*Instance) ProtoMessage() {}
 
 func (x *Instance) ProtoReflect() protoreflect.Message {
-	mi := &file_crowds_proto_msgTypes[2]
+	mi := &file_crowds_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -147,7 +245,7 @@ func (x *Instance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Instance.ProtoReflect.Descriptor instead.
 func (*Instance) Descriptor() ([]byte, []int) {
-	return file_crowds_proto_rawDescGZIP(), []int{2}
+	return file_crowds_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Instance) GetDevice() string {
@@ -173,7 +271,7 @@ type Instances struct {
 
 func (x *Instances) Reset() {
 	*x = Instances{}
-	mi := &file_crowds_proto_msgTypes[3]
+	mi := &file_crowds_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -185,7 +283,7 @@ func (x *Instances) String() string {
 func (*Instances) ProtoMessage() {}
 
 func (x *Instances) ProtoReflect() protoreflect.Message {
-	mi := &file_crowds_proto_msgTypes[3]
+	mi := &file_crowds_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -198,7 +296,7 @@ func (x *Instances) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Instances.ProtoReflect.Descriptor instead.
 func (*Instances) Descriptor() ([]byte, []int) {
-	return file_crowds_proto_rawDescGZIP(), []int{3}
+	return file_crowds_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Instances) GetAll() []*Instance {
@@ -218,7 +316,7 @@ type Rivals struct {
 
 func (x *Rivals) Reset() {
 	*x = Rivals{}
-	mi := &file_crowds_proto_msgTypes[4]
+	mi := &file_crowds_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -230,7 +328,7 @@ func (x *Rivals) String() string {
 func (*Rivals) ProtoMessage() {}
 
 func (x *Rivals) ProtoReflect() protoreflect.Message {
-	mi := &file_crowds_proto_msgTypes[4]
+	mi := &file_crowds_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -243,7 +341,7 @@ func (x *Rivals) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rivals.ProtoReflect.Descriptor instead.
 func (*Rivals) Descriptor() ([]byte, []int) {
-	return file_crowds_proto_rawDescGZIP(), []int{4}
+	return file_crowds_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Rivals) GetPlaces() []uint32 {
@@ -257,11 +355,16 @@ var File_crowds_proto protoreflect.FileDescriptor
 
 const file_crowds_proto_rawDesc = "" +
 	"\n" +
-	"\fcrowds.proto\x12\x05vouch\x1a\rcontrol.proto\"+\n" +
+	"\fcrowds.proto\x12\x05vouch\x1a\rcontrol.proto\x1a\vshard.proto\"+\n" +
 	"\x0fAccessesRequest\x12\x18\n" +
 	"\adevices\x18\x01 \x03(\tR\adevices\"=\n" +
 	"\rAccessesReply\x12,\n" +
-	"\areplies\x18\x01 \x03(\v2\x12.vouch.AccessReplyR\areplies\">\n" +
+	"\areplies\x18\x01 \x03(\v2\x12.vouch.AccessReplyR\areplies\"2\n" +
+	"\vLogsRequest\x12#\n" +
+	"\x03all\x18\x01 \x03(\v2\x11.vouch.LogRequestR\x03all\"N\n" +
+	"\tLogsReply\x12)\n" +
+	"\areplies\x18\x01 \x03(\v2\x0f.vouch.LogReplyR\areplies\x12\x16\n" +
+	"\x06failed\x18\x02 \x01(\bR\x06failed\">\n" +
 	"\bInstance\x12\x16\n" +
 	"\x06device\x18\x01 \x01(\tR\x06device\x12\x1a\n" +
 	"\binstance\x18\x02 \x01(\x06R\binstance\".\n" +
@@ -282,23 +385,29 @@ func file_crowds_proto_rawDescGZIP() []byte {
 	return file_crowds_proto_rawDescData
 }
 
-var file_crowds_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_crowds_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_crowds_proto_goTypes = []any{
 	(*AccessesRequest)(nil), // 0: vouch.AccessesRequest
 	(*AccessesReply)(nil),   // 1: vouch.AccessesReply
-	(*Instance)(nil),        // 2: vouch.Instance
-	(*Instances)(nil),       // 3: vouch.Instances
-	(*Rivals)(nil),          // 4: vouch.Rivals
-	(*AccessReply)(nil),     // 5: vouch.AccessReply
+	(*LogsRequest)(nil),     // 2: vouch.LogsRequest
+	(*LogsReply)(nil),       // 3: vouch.LogsReply
+	(*Instance)(nil),        // 4: vouch.Instance
+	(*Instances)(nil),       // 5: vouch.Instances
+	(*Rivals)(nil),          // 6: vouch.Rivals
+	(*AccessReply)(nil),     // 7: vouch.AccessReply
+	(*LogRequest)(nil),      // 8: vouch.LogRequest
+	(*LogReply)(nil),        // 9: vouch.LogReply
 }
 var file_crowds_proto_depIdxs = []int32{
-	5, // 0: vouch.AccessesReply.replies:type_name -> vouch.AccessReply
-	2, // 1: vouch.Instances.all:type_name -> vouch.Instance
-	2, // [2:2] is the sub-list for method output_type
-	2, // [2:2] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	7, // 0: vouch.AccessesReply.replies:type_name -> vouch.AccessReply
+	8, // 1: vouch.LogsRequest.all:type_name -> vouch.LogRequest
+	9, // 2: vouch.LogsReply.replies:type_name -> vouch.LogReply
+	4, // 3: vouch.Instances.all:type_name -> vouch.Instance
+	4, // [4:4] is the sub-list for method output_type
+	4, // [4:4] is the sub-list for method input_type
+	4, // [4:4] is the sub-list for extension type_name
+	4, // [4:4] is the sub-list for extension extendee
+	0, // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_crowds_proto_init() }
@@ -307,13 +416,14 @@ func file_crowds_proto_init() {
 		return
 	}
 	file_control_proto_init()
+	file_shard_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_crowds_proto_rawDesc), len(file_crowds_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   5,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

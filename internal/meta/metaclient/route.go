@@ -51,6 +51,7 @@ type group struct {
 	id        uint32
 	batcher   batcher
 	heads     *gather.Line[[]uint64, heads]
+	logs      *gather.Line[*wire.LogRequest, *wire.LogReply]
 	follower  atomic.Pointer[follower]
 	seen      atomic.Pointer[wire.HistoryMark]
 	committed moment
@@ -76,7 +77,7 @@ func (c *Client) group(id uint32) *group {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.groups[id] == nil {
-		c.groups[id] = &group{id: id, route: newRoute(""), batcher: newBatcher(), heads: c.newHeadsLine(id)}
+		c.groups[id] = &group{id: id, route: newRoute(""), batcher: newBatcher(), heads: c.newHeadsLine(id), logs: c.newLogLine(id)}
 	}
 	return c.groups[id]
 }
