@@ -34,6 +34,8 @@ type Dialer struct {
 	// KeepAlive is the watchdog's tick. Two silent ticks prompt a ping (one,
 	// during a call), and a third ends the connection. Zero means one second.
 	KeepAlive time.Duration
+	// Optional has a server that is busy with handshakes take this one after those of others.
+	Optional bool
 	// OnReached, if set, is called before a handshake begins.
 	OnReached func()
 	// OnSilence, if set, is called after those three instead, and the connection
@@ -61,7 +63,11 @@ func (d Dialer) Dial(ctx context.Context, address string, role identity.Role, mu
 		if d.Queue > 0 {
 			raw = short(raw, d.Queue)
 		}
-		conn, err := handshake(ctx, tls.Client(&socket{Conn: raw}, configure(d.Credentials.ClientTLS(role))), d.Credentials, mux)
+		config := configure(d.Credentials.ClientTLS(role))
+		if d.Optional {
+			config.NextProtos = append(config.NextProtos, optional)
+		}
+		conn, err := handshake(ctx, tls.Client(&socket{Conn: raw}, config), d.Credentials, mux)
 		if err != nil {
 			return nil, fmt.Errorf("greet the %s server at %s: %w", role, address, err)
 		}

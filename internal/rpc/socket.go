@@ -24,7 +24,7 @@ type socket struct {
 	in       inbox       // Only the reading goroutine uses it.
 	midFrame atomic.Bool // Bytes have come since the last frame ended, and since the watchdog's last tick.
 
-	turn <-chan struct{} // Set while the handshake holds one.
+	turn func() // Ends the one that the handshake holds, if any.
 
 	gathering bool       // Set once the handshake is over. Write then only adds to records.
 	mu        sync.Mutex // TLS may write while it reads. That leaves with the next frame.
