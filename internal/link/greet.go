@@ -1,6 +1,7 @@
 package link
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"math/rand/v2"
@@ -47,6 +48,7 @@ func (c *Client) untilHandshake() time.Duration {
 type attempt struct {
 	address string
 	cancel  context.CancelFunc
+	reached bool // A listener, so that it cost the servers something.
 }
 
 // outcome ends an attempt, unless it is a refusal after which the hello is said again.
@@ -58,6 +60,7 @@ type outcome struct {
 }
 
 // connect returns the first gateway to accept, or fails once each has been tried and none may yet.
+// While the first address has no listener it is tried again after each pause, or a crowd would end up wherever its list had led it.
 // If that takes long, problem hears why meanwhile.
 func (c *Client) connect(ctx context.Context, addresses []string, problem func(error)) (*connection, error) {
 	ctx, cancel := context.WithCancel(ctx)
@@ -65,6 +68,7 @@ func (c *Client) connect(ctx context.Context, addresses []string, problem func(e
 	outcomes, began, untried, err := make(chan outcome), time.Now(), len(addresses), errNoGateway
 	var kept *attempt // The one refused connection that stays open.
 	var due time.Time
+	first, firstIsDown := cmp.Or(addresses...), false
 	var pause backoff
 	for running := 0; running > 0 || untried > 0; {
 		var next <-chan time.Time
@@ -89,7 +93,11 @@ func (c *Client) connect(ctx context.Context, addresses []string, problem func(e
 			if !o.again {
 				named := c.noteSuccessors(o.err)
 				addresses, untried = slices.Concat(named, addresses, []string{o.address}), max(untried, 0)+len(named)
-				running, due = running-1, time.Now().Add(pause.next(o.err))
+				if running--; o.address == first && !o.reached && len(addresses) > 1 {
+					firstIsDown, due = true, time.Now()
+				} else if due = time.Now().Add(pause.next(o.err)); firstIsDown && untried > 0 {
+					addresses, untried, firstIsDown = toFront(addresses, first), untried+1, false
+				}
 			} else if kept != o.attempt {
 				if kept != nil {
 					kept.cancel()
@@ -104,10 +112,17 @@ func (c *Client) connect(ctx context.Context, addresses []string, problem func(e
 	return nil, err
 }
 
+func toFront(addresses []string, address string) []string {
+	if i := slices.Index(addresses, address); i > 0 {
+		return slices.Concat(addresses[i:i+1], addresses[:i], addresses[i+1:])
+	}
+	return addresses
+}
+
 // try starts an attempt, whose outcomes are wanted until ctx ends.
 func (c *Client) try(ctx context.Context, address string, outcomes chan<- outcome) {
 	own, cancel := context.WithCancel(ctx)
-	a, dialer := &attempt{address, cancel}, c.cfg.Dialer
+	a, dialer := &attempt{address: address, cancel: cancel}, c.cfg.Dialer
 	tell := func(o outcome) {
 		select {
 		case outcomes <- o:
@@ -120,7 +135,7 @@ func (c *Client) try(ctx context.Context, address string, outcomes chan<- outcom
 	dialer.OnReached = func() {
 		c.mu.Lock()
 		defer c.mu.Unlock()
-		c.pace = c.pace.after(time.Now())
+		c.pace, a.reached = c.pace.after(time.Now()), true
 	}
 	go func() {
 		defer cancel()

@@ -206,7 +206,7 @@ func (n *connection) updated(update *wire.Update, frame *[]byte) {
 	case len(fresh) > 0 && c.inbox.bytes < inboxBytes:
 		frames := s.complete(update, frame)
 		update.Revisions, update.After = fresh, s.cursor
-		s.cursor, s.asked = fresh[len(fresh)-1].Cursor(), false
+		s.cursor, s.asked, c.lastHeard = fresh[len(fresh)-1].Cursor(), false, s.folder
 		if s.hear(time.Now()) {
 			defer c.arrange()
 		}
