@@ -206,6 +206,28 @@ func TestAGatewayThatStaysSlowLosesAllAndIsTriedAgainByStages(t *testing.T) {
 	require.Less(t, c.until(t, c.isWhole), 5*time.Second)
 }
 
+func TestAGatewayThatCannotCarryItsShareIsSeldomGivenIt(t *testing.T) {
+	const slow, follows, capacity = 5, 30, 0.4
+	c, load, overloaded := newCluster(6), 1.0, 0
+	for range 10 * time.Minute / Round {
+		load += (float64(Eighths(c.table, c.reports[slow].Address))/whole - load) / follows
+		if c.lag(0, slow); load > capacity {
+			if c.reports[slow].LagNs = int64(time.Second); c.table.Eighths[c.reports[slow].Address] > 0 || c.isWhole() {
+				overloaded++
+			}
+		}
+		c.run(1)
+	}
+	require.Less(t, overloaded, 60, "rounds of 1,200")
+	c.lag(0, slow)
+	require.Less(t, c.until(t, c.isWhole), 90*time.Second)
+	c.run(600)
+	c.lag(time.Minute, slow)
+	c.run(5)
+	c.lag(0, slow)
+	require.Less(t, c.until(t, c.isWhole), 16*time.Second, "long after")
+}
+
 func TestSlowGatewaysServeWholeOnceTheOthersHaveFailed(t *testing.T) {
 	c := newCluster(2)
 	c.lag(time.Minute, 1)
