@@ -67,7 +67,7 @@ func TestPromiseFourIsAboutReadingAndNotHearing(t *testing.T) {
 		"a later large one streams":          {[]int64{small, large}, heardBoth, []Sighting{saw(200, Streaming, 2), saw(90_000, Shown, 2)}, nil, Late{}},
 		"a later small one must be whole":    {[]int64{large, small}, heardBoth, []Sighting{saw(200, Streaming, 2), saw(90_000, Shown, 2)}, nil, Late{Small: 1, Large: 1}},
 		"away, and in time after its return": {[]int64{small}, heard, []Sighting{saw(39_000, Shown, 1)}, away(50, 30_000, watcher), Late{Excused: 1}},
-		"away, and late after its return":    {[]int64{small}, heard, []Sighting{saw(41_000, Shown, 1)}, away(50, 30_000, watcher), Late{Small: 1}},
+		"away, and late after its return":    {[]int64{small}, heard, []Sighting{saw(41_000, Shown, 1)}, away(50, 30_000, watcher), Late{Small: 1, Returning: 1}},
 		"away only once it was late":         {[]int64{small}, heard, []Sighting{saw(31_000, Shown, 1)}, away(10_500, 30_000, watcher), Late{Small: 1}},
 		"another device was away":            {[]int64{small}, heard, []Sighting{saw(31_000, Shown, 1)}, away(50, 30_000, 2), Late{Small: 1}},
 		"a partition": {[]int64{small}, heard, []Sighting{saw(39_000, Shown, 1)},
