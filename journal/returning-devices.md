@@ -1,0 +1,8 @@
+# What a returning device costs
+
+## The questions for separate machines
+
+Each was written before its machines were borrowed.
+
+1. **With handshakes ranked, logs read for a crowd at once and devices that return to their homes, what is then late in a lost zone, in a restart of every gateway and in the morning, and what keeps the backlog from draining?**
+   One machine has a fiftieth of the devices, so no line there is ever seconds long, and three eighths of the fleet [flattered the design](uneven-machines.md#zone-losstoml). So it is the whole fleet, once, with profiles.
