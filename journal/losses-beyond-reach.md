@@ -1,4 +1,4 @@
-# Losses that no rule can undo, and those that are still open
+# Losses that no rule can undo
 
 A model went through the losses that the journal admits, by reading.
 
@@ -19,9 +19,3 @@ A model went through the losses that the journal admits, by reading.
 | A replica that forked under the fourth release or earlier | That release recorded nothing which says that one fork was given up |
 | A recovery from settings that are all older than a change of servers or keys | None of its inputs has the change |
 | Clocks that were already wrong at the upgrade to shard format 5 | The earlier history has only those clocks' dates |
-
-## Open
-
-| Loss | Lead | Marked test |
-|---|---|---|
-| A copied state's deletion beats its twin's move of a directory | The shard leaves out a device's own moves, since its queued deletions come after them, and a copied state has the same name. An op would have to say which of that name's moves its queue had made. Not tried. History keeps the file | |

@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -11,6 +12,7 @@ import (
 	"vouch/internal/blocks/placement"
 	"vouch/internal/health"
 	"vouch/internal/identity"
+	"vouch/internal/testbed/known"
 	"vouch/internal/wire"
 )
 
@@ -89,4 +91,18 @@ func TestAHostIsOneZoneUnlessThePlanSaysOtherwise(t *testing.T) {
 
 	m.Server("block2").Zone = ""
 	require.Contains(t, strings.Join(health.ZoneWarnings(m), ""), "share the host a.invalid but no zone")
+}
+
+func TestAMachineWithTwoNamesIsOneZone(t *testing.T) {
+	p := planIn("a", "")
+	for i, host := range []string{"localhost", "127.0.0.1", "b.invalid", "c.invalid"} {
+		p.Servers = append(p.Servers, ServerPlan{Name: fmt.Sprint("block", i+1), Role: identity.Block, Address: fmt.Sprintf("%s:%d", host, 10+i)})
+	}
+	m, err := p.clusterMap()
+	require.NoError(t, err)
+	var fault error
+	if placement.New(m).Safe([]*wire.Server{m.Server("block1"), m.Server("block2")}) {
+		fault = errors.New("two copies on it count as safe")
+	}
+	known.Fails(t, "count as safe", fault)
 }

@@ -8,7 +8,6 @@ import (
 	"strings"
 
 	"github.com/gofrs/flock"
-	"github.com/zeebo/xxh3"
 	"golang.org/x/sys/unix"
 
 	"vouch/internal/device/files"
@@ -18,6 +17,7 @@ import (
 	"vouch/internal/device/upkeep/unsentlog"
 	"vouch/internal/disk"
 	"vouch/internal/identity"
+	"vouch/internal/machine"
 )
 
 // pausedName is in the memory beyond the state, and with the boot's id among the lasting notes, since either may be emptied or full.
@@ -41,7 +41,7 @@ func (d *Device) startsPaused() bool {
 
 // lastingPause removes those of earlier boots.
 func lastingPause(notes disk.FS) flagfile.Marker {
-	name := fmt.Sprintf("%s.%016x", pausedName, bootID())
+	name := fmt.Sprintf("%s.%016x", pausedName, machine.Boot())
 	items, _ := notes.List(".")
 	for _, item := range items {
 		if strings.HasPrefix(item.Name, pausedName) && item.Name != name {
@@ -86,17 +86,11 @@ func (d *Device) openOutside(cfg *files.Config) {
 	}
 }
 
-// bootID differs after each start of the machine.
-func bootID() uint64 {
-	id, _ := os.ReadFile("/proc/sys/kernel/random/boot_id")
-	return xxh3.Hash(id)
-}
-
 // signMountPoint marks the directory beneath the mount as used since the machine started. That
 // outlasts the state, the shared memory and the device's name, as the programs that used it do.
 func (d *Device) signMountPoint() {
 	const attribute = "user.vouch.boot"
-	now, last := fmt.Appendf(nil, "%016x", bootID()), make([]byte, 16)
+	now, last := fmt.Appendf(nil, "%016x", machine.Boot()), make([]byte, 16)
 	if _, err := unix.Getxattr(d.mountDir, attribute, last); err == nil && bytes.Equal(last, now) {
 		d.core.NoteEarlierRun()
 	}
@@ -129,7 +123,7 @@ func FreeMemory(state string) error {
 	defer memory.Close()
 	if dir, err := disk.Open(state); err == nil {
 		defer dir.Close()
-		if file, entries, whole := seenfile.Open(seenfile.Homes{State: dir, Memory: memory, Boot: bootID()}); whole {
+		if file, entries, whole := seenfile.Open(seenfile.Homes{State: dir, Memory: memory, Boot: machine.Boot()}); whole {
 			file.Close(entries)
 		}
 	}

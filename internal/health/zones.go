@@ -1,6 +1,7 @@
 package health
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -39,6 +40,33 @@ func sharedHosts(m *wire.ClusterMap) (warnings []string) {
 		if len(sharers) > 1 && isZoneless[h] && !wire.IsTrial(m.Servers) {
 			warnings = append(warnings, fmt.Sprintf("%s servers %s share the host %s but no zone, so it may have every copy of a save: add others there, and drain those that have no zone",
 				h.role, strings.Join(sharers, ", "), h.host))
+		}
+	}
+	slices.Sort(warnings)
+	return warnings
+}
+
+// sharedMachines describes the servers that count as apart only because their machine has several names. A zone that a person has named is believed.
+func sharedMachines(answers []Answer) (warnings []string) {
+	type home struct {
+		role    string
+		machine uint64
+	}
+	sharers := map[home][]*wire.Server{}
+	for _, a := range answers {
+		h := home{a.Server.Role, cmp.Or(a.Block.GetMachine(), a.Meta.GetMachine())}
+		if zone := a.Server.ZoneKey(); h.machine != 0 && (zone == "" || zone == a.Server.Host()) {
+			sharers[h] = append(sharers[h], a.Server)
+		}
+	}
+	for h, servers := range sharers {
+		var names []string
+		for _, server := range servers {
+			names = append(names, server.Name)
+		}
+		if slices.ContainsFunc(servers, func(s *wire.Server) bool { return s.Host() != servers[0].Host() }) {
+			warnings = append(warnings, fmt.Sprintf("%s servers %s run on one machine under different names, so it may have every copy of a save: add others there with one --zone, and drain these",
+				h.role, strings.Join(names, ", ")))
 		}
 	}
 	slices.Sort(warnings)
@@ -86,6 +114,7 @@ func huddledGroups(m *wire.ClusterMap) (count uint64, messages []string) {
 
 func (r *Report) judgeZones(f Facts) {
 	layout := placement.New(f.Map)
+	r.Warnings = append(r.Warnings, sharedMachines(f.Answers)...)
 	if !layout.Zoned() {
 		r.Counts[OneZoneGroups], r.Counts[OneZoneBlocks] = Figure{Exact: f.Map != nil}, Figure{Exact: f.Map != nil}
 		r.Warnings = append(r.Warnings, ZoneWarnings(f.Map)...)

@@ -36,6 +36,22 @@ func TestSharedZonesAreTold(t *testing.T) {
 		"none is named":          {metas: "---", blocks: "----"},
 		"metadata in two of 3":   {metas: "aab", blocks: "aabbcc", problems: []string{`m, n share zone "a", so its loss would stop groups 0 `}},
 		"a cluster of two zones": {metas: "aab", blocks: "aabb", warnings: []string{`m, n share zone "a"`, "block servers: 2."}},
+		"a machine with two names": {
+			metas: "abc", blocks: "abc", warnings: []string{"block servers block0, block1 run on one machine"},
+			change: func(blocks []Answer) {
+				for i, a := range blocks {
+					a.Server.Address, a.Block.Machine = a.Server.Zone+":1", uint64(1+i/2)
+				}
+			},
+		},
+		"a machine whose zones were named": {
+			metas: "abc", blocks: "abc",
+			change: func(blocks []Answer) {
+				for i, a := range blocks {
+					a.Server.Address, a.Block.Machine = fmt.Sprintf("host%d:1", i), 1
+				}
+			},
+		},
 		"copies in one zone": {
 			metas: "abc", blocks: "aabc", problems: []string{"share one zone, until a server in another can take them: about 7"},
 			change: func(blocks []Answer) { blocks[0].Block.OneZoneBlocks, blocks[1].Block.OneZoneBlocks = 3, 4 },

@@ -16,6 +16,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"vouch/internal/disk"
+	"vouch/internal/machine"
 	"vouch/internal/meta/formats"
 	"vouch/internal/meta/kv"
 	"vouch/internal/meta/metaclient"
@@ -191,7 +192,7 @@ func (s *Server) groupStatus(group uint32) replica.GroupStatus {
 }
 
 func (s *Server) status(context.Context, *rpc.Conn, *wire.Empty) (*wire.MetaStatus, error) {
-	status := &wire.MetaStatus{Server: s.cfg.Name, TimeNs: s.cfg.Clock().UnixNano()}
+	status := &wire.MetaStatus{Server: s.cfg.Name, TimeNs: s.cfg.Clock().UnixNano(), Machine: machine.Boot()}
 	if err := s.Ready(); err != nil {
 		status.Problem = err.Error()
 	}

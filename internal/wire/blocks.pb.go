@@ -1010,6 +1010,7 @@ type BlockStatusReply struct {
 	KnowsZones        bool          `protobuf:"varint,16,opt,name=knows_zones,json=knowsZones,proto3" json:"knows_zones,omitempty"`                        // It gives these shares too:
 	OneZoneBlocks     uint64        `protobuf:"varint,17,opt,name=one_zone_blocks,json=oneZoneBlocks,proto3" json:"one_zone_blocks,omitempty"`             // Blocks with several copies, all in one zone of three or more.
 	CopiesWithoutRoom uint64        `protobuf:"varint,18,opt,name=copies_without_room,json=copiesWithoutRoom,proto3" json:"copies_without_room,omitempty"` // Those of missing_copies that would fit only in a reserve.
+	Machine           uint64        `protobuf:"fixed64,50,opt,name=machine,proto3" json:"machine,omitempty"`                                               // The same for all servers under one running kernel, or zero. Not for a peer.
 	Keeper            *KeeperStatus `protobuf:"bytes,80,opt,name=keeper,proto3" json:"keeper,omitempty"`                                                   // Not for a peer.
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
@@ -1174,6 +1175,13 @@ func (x *BlockStatusReply) GetOneZoneBlocks() uint64 {
 func (x *BlockStatusReply) GetCopiesWithoutRoom() uint64 {
 	if x != nil {
 		return x.CopiesWithoutRoom
+	}
+	return 0
+}
+
+func (x *BlockStatusReply) GetMachine() uint64 {
+	if x != nil {
+		return x.Machine
 	}
 	return 0
 }
@@ -1384,7 +1392,7 @@ const file_blocks_proto_rawDesc = "" +
 	"\x12BlockStatusRequest\x12\x12\n" +
 	"\x04peer\x18\x01 \x01(\tR\x04peer\x12\x1b\n" +
 	"\tpeer_boot\x18\x02 \x01(\x06R\bpeerBoot\x12$\n" +
-	"\x04seen\x18\x03 \x01(\v2\x10.vouch.StoreMarkR\x04seen\"\xa4\x05\n" +
+	"\x04seen\x18\x03 \x01(\v2\x10.vouch.StoreMarkR\x04seen\"\xbe\x05\n" +
 	"\x10BlockStatusReply\x12$\n" +
 	"\x04mark\x18\x01 \x01(\v2\x10.vouch.StoreMarkR\x04mark\x12\x16\n" +
 	"\x06intact\x18\x02 \x01(\bR\x06intact\x12\x1f\n" +
@@ -1412,7 +1420,8 @@ const file_blocks_proto_rawDesc = "" +
 	"\vknows_zones\x18\x10 \x01(\bR\n" +
 	"knowsZones\x12&\n" +
 	"\x0fone_zone_blocks\x18\x11 \x01(\x04R\roneZoneBlocks\x12.\n" +
-	"\x13copies_without_room\x18\x12 \x01(\x04R\x11copiesWithoutRoom\x12+\n" +
+	"\x13copies_without_room\x18\x12 \x01(\x04R\x11copiesWithoutRoom\x12\x18\n" +
+	"\amachine\x182 \x01(\x06R\amachine\x12+\n" +
 	"\x06keeper\x18P \x01(\v2\x13.vouch.KeeperStatusR\x06keeper\"\xc7\x01\n" +
 	"\vRepairState\x12-\n" +
 	"\x05peers\x18\x01 \x03(\v2\x17.vouch.RepairState.PeerR\x05peers\x12\x10\n" +

@@ -364,6 +364,7 @@ func (m *BlockStatusReply) CloneVT() *BlockStatusReply {
 	r.KnowsZones = m.KnowsZones
 	r.OneZoneBlocks = m.OneZoneBlocks
 	r.CopiesWithoutRoom = m.CopiesWithoutRoom
+	r.Machine = m.Machine
 	r.Keeper = m.Keeper.CloneVT()
 	if rhs := m.StoppedFolders; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
@@ -900,6 +901,9 @@ func (this *BlockStatusReply) EqualVT(that *BlockStatusReply) bool {
 		if vx != vy {
 			return false
 		}
+	}
+	if this.Machine != that.Machine {
+		return false
 	}
 	if !this.Keeper.EqualVT(that.Keeper) {
 		return false
@@ -1839,6 +1843,14 @@ func (m *BlockStatusReply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x82
 	}
+	if m.Machine != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Machine))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x91
+	}
 	if len(m.GivenUp) > 0 {
 		for iNdEx := len(m.GivenUp) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.GivenUp[iNdEx])
@@ -2491,6 +2503,9 @@ func (m *BlockStatusReply) SizeVT() (n int) {
 			l = len(s)
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.Machine != 0 {
+		n += 10
 	}
 	if m.Keeper != nil {
 		l = m.Keeper.SizeVT()
@@ -4959,6 +4974,16 @@ func (m *BlockStatusReply) UnmarshalVT(dAtA []byte) error {
 			}
 			m.GivenUp = append(m.GivenUp, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
+		case 50:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Machine", wireType)
+			}
+			m.Machine = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Machine = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		case 80:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Keeper", wireType)
@@ -7715,6 +7740,16 @@ func (m *BlockStatusReply) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.GivenUp = append(m.GivenUp, stringValue)
 			iNdEx = postIndex
+		case 50:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Machine", wireType)
+			}
+			m.Machine = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Machine = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		case 80:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Keeper", wireType)

@@ -1045,7 +1045,10 @@ type Op struct {
 	ContactNs  int64                  `protobuf:"fixed64,23,opt,name=contact_ns,json=contactNs,proto3" json:"contact_ns,omitempty"`   // When the device had last been connected, by a gateway's clock, if it knew.
 	Resumed    bool                   `protobuf:"varint,50,opt,name=resumed,proto3" json:"resumed,omitempty"`                         // The content is an unfinished write that another program appended to.
 	// A write's mark. SET_ATTRIBUTES puts it on the content that its author had, or on a colleague's that followed. An empty one settles a mark.
-	Doubt          *Doubt `protobuf:"bytes,51,opt,name=doubt,proto3" json:"doubt,omitempty"`
+	Doubt *Doubt `protobuf:"bytes,51,opt,name=doubt,proto3" json:"doubt,omitempty"`
+	// On a deletion or a move: its device knows of no change of its own to the file's path since saved_after.
+	// So one in its name was made by a copy of its state, and counts as another device's.
+	SawOwn         bool   `protobuf:"varint,52,opt,name=saw_own,json=sawOwn,proto3" json:"saw_own,omitempty"`
 	Sum            uint32 `protobuf:"fixed32,70,opt,name=sum,proto3" json:"sum,omitempty"`                                            // Op.Checksum when it was queued, or zero. A gateway refuses a commit in which one is wrong.
 	VersionControl bool   `protobuf:"varint,15,opt,name=version_control,json=versionControl,proto3" json:"version_control,omitempty"` // Made by a program such as git, which keeps what it replaces.
 	// Set by a rewind's plan: a sum of the paths of the file's directory and of `place`'s. The op is
@@ -1190,6 +1193,13 @@ func (x *Op) GetDoubt() *Doubt {
 		return x.Doubt
 	}
 	return nil
+}
+
+func (x *Op) GetSawOwn() bool {
+	if x != nil {
+		return x.SawOwn
+	}
+	return false
 }
 
 func (x *Op) GetSum() uint32 {
@@ -1807,7 +1817,7 @@ const file_model_proto_rawDesc = "" +
 	"\x05place\x18\x02 \x01(\x04R\x05place\x12\x12\n" +
 	"\x04mode\x18\x03 \x01(\x04R\x04mode\x12\x14\n" +
 	"\x05mtime\x18\x04 \x01(\x04R\x05mtime\x12\x16\n" +
-	"\x06xattrs\x18\x05 \x01(\x04R\x06xattrs\"\xf1\x06\n" +
+	"\x06xattrs\x18\x05 \x01(\x04R\x06xattrs\"\x8a\a\n" +
 	"\x02Op\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\"\n" +
 	"\x04verb\x18\x02 \x01(\x0e2\x0e.vouch.Op.VerbR\x04verb\x12\x12\n" +
@@ -1826,7 +1836,8 @@ const file_model_proto_rawDesc = "" +
 	"\n" +
 	"contact_ns\x18\x17 \x01(\x10R\tcontactNs\x12\x18\n" +
 	"\aresumed\x182 \x01(\bR\aresumed\x12\"\n" +
-	"\x05doubt\x183 \x01(\v2\f.vouch.DoubtR\x05doubt\x12\x10\n" +
+	"\x05doubt\x183 \x01(\v2\f.vouch.DoubtR\x05doubt\x12\x17\n" +
+	"\asaw_own\x184 \x01(\bR\x06sawOwn\x12\x10\n" +
 	"\x03sum\x18F \x01(\aR\x03sum\x12'\n" +
 	"\x0fversion_control\x18\x0f \x01(\bR\x0eversionControl\x12\"\n" +
 	"\fsurroundings\x18\x18 \x01(\x06R\fsurroundings\x12\x18\n" +

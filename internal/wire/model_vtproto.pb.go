@@ -313,6 +313,7 @@ func (m *Op) CloneVT() *Op {
 	r.ContactNs = m.ContactNs
 	r.Resumed = m.Resumed
 	r.Doubt = m.Doubt.CloneVT()
+	r.SawOwn = m.SawOwn
 	r.Sum = m.Sum
 	r.VersionControl = m.VersionControl
 	r.Surroundings = m.Surroundings
@@ -934,6 +935,9 @@ func (this *Op) EqualVT(that *Op) bool {
 		return false
 	}
 	if !this.Doubt.EqualVT(that.Doubt) {
+		return false
+	}
+	if this.SawOwn != that.SawOwn {
 		return false
 	}
 	if this.Sum != that.Sum {
@@ -2034,6 +2038,18 @@ func (m *Op) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xb5
 	}
+	if m.SawOwn {
+		i--
+		if m.SawOwn {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xa0
+	}
 	if m.Doubt != nil {
 		size, err := m.Doubt.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -2975,6 +2991,9 @@ func (m *Op) SizeVT() (n int) {
 	if m.Doubt != nil {
 		l = m.Doubt.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.SawOwn {
+		n += 3
 	}
 	if m.Sum != 0 {
 		n += 6
@@ -5575,6 +5594,26 @@ func (m *Op) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 52:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SawOwn", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.SawOwn = bool(v != 0)
 		case 70:
 			if wireType != 5 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Sum", wireType)
@@ -9106,6 +9145,26 @@ func (m *Op) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 52:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SawOwn", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.SawOwn = bool(v != 0)
 		case 70:
 			if wireType != 5 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Sum", wireType)

@@ -1162,6 +1162,7 @@ type MetaStatus struct {
 	Problem       string                 `protobuf:"bytes,2,opt,name=problem,proto3" json:"problem,omitempty"` // Why it is not ready, or cannot be reached.
 	TimeNs        int64                  `protobuf:"varint,3,opt,name=time_ns,json=timeNs,proto3" json:"time_ns,omitempty"`
 	Groups        []*GroupStatus         `protobuf:"bytes,4,rep,name=groups,proto3" json:"groups,omitempty"`
+	Machine       uint64                 `protobuf:"fixed64,50,opt,name=machine,proto3" json:"machine,omitempty"` // As in BlockStatusReply.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1222,6 +1223,13 @@ func (x *MetaStatus) GetGroups() []*GroupStatus {
 		return x.Groups
 	}
 	return nil
+}
+
+func (x *MetaStatus) GetMachine() uint64 {
+	if x != nil {
+		return x.Machine
+	}
+	return 0
 }
 
 type GroupStatus struct {
@@ -1414,13 +1422,14 @@ const file_shard_proto_rawDesc = "" +
 	"\athrough\x18\x02 \x01(\x04R\athrough\"%\n" +
 	"\n" +
 	"ClockReply\x12\x17\n" +
-	"\atime_ns\x18\x01 \x01(\x03R\x06timeNs\"\x83\x01\n" +
+	"\atime_ns\x18\x01 \x01(\x03R\x06timeNs\"\x9d\x01\n" +
 	"\n" +
 	"MetaStatus\x12\x16\n" +
 	"\x06server\x18\x01 \x01(\tR\x06server\x12\x18\n" +
 	"\aproblem\x18\x02 \x01(\tR\aproblem\x12\x17\n" +
 	"\atime_ns\x18\x03 \x01(\x03R\x06timeNs\x12*\n" +
-	"\x06groups\x18\x04 \x03(\v2\x12.vouch.GroupStatusR\x06groups\"\xcf\x01\n" +
+	"\x06groups\x18\x04 \x03(\v2\x12.vouch.GroupStatusR\x06groups\x12\x18\n" +
+	"\amachine\x182 \x01(\x06R\amachine\"\xcf\x01\n" +
 	"\vGroupStatus\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\tR\x06leader\x12\x16\n" +

@@ -447,6 +447,7 @@ func (m *MetaStatus) CloneVT() *MetaStatus {
 	r.Server = m.Server
 	r.Problem = m.Problem
 	r.TimeNs = m.TimeNs
+	r.Machine = m.Machine
 	if rhs := m.Groups; rhs != nil {
 		tmpContainer := make([]*GroupStatus, len(rhs))
 		for k, v := range rhs {
@@ -1125,6 +1126,9 @@ func (this *MetaStatus) EqualVT(that *MetaStatus) bool {
 				return false
 			}
 		}
+	}
+	if this.Machine != that.Machine {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -2292,6 +2296,14 @@ func (m *MetaStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Machine != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Machine))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x91
+	}
 	if len(m.Groups) > 0 {
 		for iNdEx := len(m.Groups) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Groups[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -2830,6 +2842,9 @@ func (m *MetaStatus) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.Machine != 0 {
+		n += 10
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5556,6 +5571,16 @@ func (m *MetaStatus) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 50:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Machine", wireType)
+			}
+			m.Machine = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Machine = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8524,6 +8549,16 @@ func (m *MetaStatus) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 50:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Machine", wireType)
+			}
+			m.Machine = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Machine = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

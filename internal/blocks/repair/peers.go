@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"vouch/internal/blocks/placement"
+	"vouch/internal/machine"
 	"vouch/internal/wire"
 )
 
@@ -215,6 +216,7 @@ func (r *Repairer) Status(request *wire.BlockStatusRequest) (*wire.BlockStatusRe
 	reply := &wire.BlockStatusReply{Mark: store.Mark(), Intact: intact, Full: store.Full(), MapVersion: r.cfg.Layout().Map.GetVersion()}
 	if request.Peer == "" {
 		usage := store.Usage()
+		reply.Machine = machine.Boot()
 		reply.Copies, reply.LiveBytes, reply.StoredBytes, reply.FreeBytes = usage.Copies, usage.LiveBytes, usage.StoredBytes, usage.FreeBytes
 		reply.MissingCopies, reply.LostBlocks = r.exposure(usage.Copies)
 	}

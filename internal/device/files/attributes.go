@@ -9,6 +9,7 @@ import (
 
 	"vouch/internal/device/rules/entry"
 	"vouch/internal/device/store/content"
+	"vouch/internal/device/tree"
 	"vouch/internal/disk"
 	"vouch/internal/wire"
 )
@@ -18,7 +19,7 @@ func (c *Core) GetAttr(number Node) (Attr, error) {
 	c.mu.Lock()
 	defer c.unlock()
 	if number == Root {
-		return c.rootAttr(), nil
+		return tree.DescribeRoot(c.views), nil
 	}
 	n, err := c.node(number)
 	if err != nil {

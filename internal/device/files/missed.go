@@ -112,7 +112,8 @@ func (c *Core) seenBy(o *op) uint64 {
 // weighAgainstMoves runs before a revision is learnt. If it deletes what a directory's move is carrying, that is moved too, which brings it back.
 func (c *Core) weighAgainstMoves(e *file, revision *wire.Revision) {
 	f := e.folder
-	if revision.Device == c.cfg.Device {
+	// A deletion in this device's name that it has no op for is by a copy of its state.
+	if isTwins := revision.Deleted && f.Cursor != nil && !f.Rebuilding && len(c.queued[e.key]) == 0; revision.Device == c.cfg.Device && !isTwins {
 		for _, o := range c.queued[e.key] {
 			isItsMove := o.Op.Verb == wire.Op_MOVE && o.Op.Place.EqualVT(revision.Place) && (f.Cursor == nil || !e.Remote.GetPlace().EqualVT(revision.Place))
 			// A snapshot does not say which came first.

@@ -23,10 +23,11 @@ func TestADeletionNeverBeatsAMoveThatItHadNotSeen(t *testing.T) {
 		"of one further above":  {"mv in keep/in", "rm in/d", []string{"keep/in/d/f", "keep/in/d/empty", "keep/in/d/link"}},
 		"of an empty directory": {"mv in/d/empty keep/empty", "rm in", []string{"keep/empty"}},
 	} {
-		for _, first := range []string{"move", "deletion"} {
-			t.Run(name+", "+first+" first", func(t *testing.T) {
+		for _, way := range []struct{ first, deleter string }{{"move", "b"}, {"deletion", "b"}, {"move", "a"}, {"deletion", "a"}} { // A copied state has its twin's name.
+			first := way.first
+			t.Run(name+", "+first+" first, by "+way.deleter, func(t *testing.T) {
 				inBubble(t, func(t *testing.T, s *servers) {
-					mover, deleter := s.join("a"), s.join("b")
+					mover, deleter := s.join("a"), s.join(way.deleter)
 					mover.play("md keep;md in;md in/d;md in/d/empty;w in/d/f;sl f in/d/link")
 					settle(mover, deleter)
 					late := map[string]*member{"move": deleter, "deletion": mover}[first]
@@ -42,6 +43,27 @@ func TestADeletionNeverBeatsAMoveThatItHadNotSeen(t *testing.T) {
 					deleter.remove("keep")
 					require.NotContains(t, requireSame(deleter, mover), "keep", "one that has seen it stands")
 				})
+			})
+		}
+	}
+}
+
+func TestADeletionThatFollowsItsOwnDevicesMoveStands(t *testing.T) {
+	for _, play := range []string{
+		"mv in/d d;s;rm d/f", "mv in/d d;rm d/f", "rm in/d/f;mv in/d d", "rm in/d/f;s;mv in/d d", "mv in out;s;mv out in;s;rm in/d/f",
+		"mv in/d d;s;rm d", "mv in/d/f f;s;mv f in/d/f;s;rm in", "mv in out;rm out/d",
+	} {
+		for _, isOffline := range []bool{false, true} {
+			inBubble(t, func(t *testing.T, s *servers) {
+				a, b := s.join("a"), s.join("b")
+				a.play("md in;md in/d;w in/d/f")
+				if settle(a, b); isOffline {
+					a.disconnect()
+				}
+				a.play(play + ";s")
+				want := a.tree()
+				a.connect()
+				require.Equal(t, want, requireSame(a, b), play)
 			})
 		}
 	}

@@ -1,11 +1,6 @@
 package files
 
-import (
-	"io/fs"
-	"time"
-
-	"vouch/internal/wire"
-)
+import "vouch/internal/wire"
 
 // An inode's ctime, and the time that a change of names gives a directory, say when something
 // changed on this device, whoever caused it. They never sync: every device sees the cause itself.
@@ -81,13 +76,4 @@ func (c *Core) forgetTimes() {
 	if len(c.incoming) == 0 {
 		c.timedAt = map[key]uint64{}
 	}
-}
-
-// rootAttr describes the list of folders, which only ever grows.
-func (c *Core) rootAttr() Attr {
-	changed := time.Unix(0, 0)
-	if len(c.all) > 0 {
-		changed = time.Unix(0, c.all[len(c.all)-1].AddedNs)
-	}
-	return Attr{Node: Root, Inode: uint64(Root), Mode: fs.ModeDir | 0o755, Links: 1, Mtime: changed, Ctime: changed}
 }

@@ -36,3 +36,12 @@ func DescribeEntry(e File) vfs.Attr {
 	}
 	return attr
 }
+
+// DescribeRoot describes the list of folders, which only ever grows.
+func DescribeRoot(all []*Folder) vfs.Attr {
+	changed := time.Unix(0, 0)
+	if len(all) > 0 {
+		changed = time.Unix(0, all[len(all)-1].AddedNs)
+	}
+	return vfs.Attr{Node: vfs.Root, Inode: uint64(vfs.Root), Mode: fs.ModeDir | 0o755, Links: 1, Mtime: changed, Ctime: changed}
+}

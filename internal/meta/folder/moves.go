@@ -37,6 +37,14 @@ func lastMoveNotBy(moves *wire.Moves, device string) uint64 {
 	return moves.GetLast()
 }
 
+// self returns the device whose changes an op may follow without having seen them in the log. It is none if the op says that there are no such.
+func (w *writer) self(op *wire.Op) string {
+	if w.format >= formats.Twins && op.SawOwn && op.First == nil && !op.Crossed {
+		return ""
+	}
+	return w.device
+}
+
 // missedMove reports whether another device has moved an op's file, or a directory above it, unseen by the op's author.
 func (w *writer) missedMove(op *wire.Op, s subject) bool {
 	if !isDirectory(s.head) && s.seq != 0 && s.head.Device != w.device && !w.entry(s.seq).Revision.Place.EqualVT(s.head.Place) {
@@ -50,7 +58,7 @@ func (w *writer) missedMove(op *wire.Op, s subject) bool {
 	}
 	for file := s.file; file != wire.RootDirectory; {
 		_, node := w.node(file)
-		if moved := lastMoveNotBy(unweighed(node.Moves, w.firstCommit()), w.device); moved > op.SavedAfter && moved > w.createdAt(s) {
+		if moved := lastMoveNotBy(unweighed(node.Moves, w.firstCommit()), w.self(op)); moved > op.SavedAfter && moved > w.createdAt(s) {
 			return true
 		} else if file == op.Remade {
 			break
@@ -87,7 +95,7 @@ func (v view) createdAt(s subject) uint64 {
 
 // undeleted returns the revision by which a move brings a deleted file back, but for its place, or nil if it cannot.
 func (w *writer) undeleted(op *wire.Op, s subject) *wire.Revision {
-	if w.format < formats.UnseenMoves || op.Verb != wire.Op_MOVE || op.Origin != nil || s.head == nil || s.head.Device == w.device {
+	if w.format < formats.UnseenMoves || op.Verb != wire.Op_MOVE || op.Origin != nil || s.head == nil || s.head.Device == w.self(op) {
 		return nil
 	}
 	next := successor(s.head)

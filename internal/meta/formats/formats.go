@@ -71,6 +71,7 @@ const (
 	Labels      = 8 // A label keeps the revisions that were current at its position.
 	Layers      = 8 // A block can be retained as a base and layers.
 	RoomAgain   = 8 // Work that is sent again after a restore may pass the quota.
+	Twins       = 8 // No deletion beats a move by a copy of its device's state.
 	RisingTimes = 8 // Commits that pass each other on their way are dated in the log's order.
 )
 

@@ -6,7 +6,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"vouch/internal/device/store/record"
 	"vouch/internal/sim/faultdisk"
+	"vouch/internal/testbed/known"
 )
 
 func TestOneFlippedBitInAnOnlyCopyIsMended(t *testing.T) {
@@ -29,4 +31,54 @@ func TestOneFlippedBitInAnOnlyCopyIsMended(t *testing.T) {
 		_, err = v.ReadAt(r.ctx, got, 0)
 		require.ErrorIs(t, err, ErrUnavailable, "more bits in one page")
 	}
+}
+
+// flipBits flips different bits of one page.
+func (r *rig) flipBits(name string, page, length, count int, random *rand.Rand) {
+	for _, at := range random.Perm(length)[:count] {
+		_, err := r.medium.Damage(faultdisk.Damage{Rot: faultdisk.FlipBit, Name: name, Offset: int64(page*pageSize + at)})
+		require.NoError(r.t, err)
+	}
+}
+
+func TestTwoFlippedBitsInEachOfSomePagesAreMended(t *testing.T) {
+	for seed := range uint64(20) {
+		r, random := newRig(t, seed), rand.New(rand.NewPCG(seed, 0))
+		size := pageSize + 2 + random.IntN(6*pageSize)
+		want := r.data(size)
+		v := r.seal(r.create(want))
+		for page := range int(record.PageCount(int64(size))) {
+			r.flipBits(Path(v.ID()), page, min(pageSize, size-page*pageSize), 2-page%2*random.IntN(3), random)
+		}
+		r.offline = true
+		r.requireReads(want, v)
+	}
+}
+
+func TestFlippedBitsInAnEditAreMendedBeforeItIsApplied(t *testing.T) {
+	for count := 1; count <= 2; count++ {
+		r := newRig(t, 1)
+		want, patch := r.data(2*smallFile), r.data(pageSize)
+		v := r.seal(r.edit(r.stored(want), patch, pageSize))
+		copy(want[pageSize:], patch)
+		require.False(t, v.isFlat())
+		r.flipBits(v.side(record.SideA).name, 1, pageSize, count, rand.New(rand.NewPCG(1, 0)))
+		r.offline = true
+		r.requireReads(want, v)
+		sent, err := v.Block(r.ctx, 0)
+		require.NoError(t, err)
+		require.Equal(t, want, sent)
+		r.apply(v)
+		r.requireReads(want, v)
+		require.NotEmpty(t, r.quarantined(), "the damage is kept, and reported")
+	}
+}
+
+func TestTwoFlippedBitsInAFileOfOnePageAreMended(t *testing.T) {
+	r := newRig(t, 1)
+	v := r.seal(r.create(r.data(100)))
+	r.flipBits(Path(v.ID()), 0, 100, 2, rand.New(rand.NewPCG(1, 0)))
+	r.offline = true
+	_, err := v.Block(r.ctx, 0)
+	known.Fails(t, ErrUnavailable.Error(), err)
 }

@@ -111,6 +111,11 @@ func (v *Version) fetchAndMend(ctx context.Context, block int) ([]byte, error) {
 	name := v.currentName()
 	if !v.isFlat() { // It is mended once it has been applied.
 		good, _, err := v.store.fetch(ctx, name, v.content, block)
+		if err != nil {
+			if good = v.unflipEdit(block); good != nil {
+				return good, nil
+			}
+		}
 		return good, err
 	}
 	if v.body.partial.Load() {
@@ -154,7 +159,7 @@ func (v *Version) fetchAndMend(ctx context.Context, block int) ([]byte, error) {
 	return good, nil
 }
 
-// unflip returns a block whose only damage is a flipped bit in some of its pages, or nil.
+// unflip returns a block whose only damage is a flipped bit or two in some of its pages, or nil.
 func (v *Version) unflip(block int) []byte {
 	sums, length := v.blockSums(block), v.content.BlockLength(block)
 	if sums == nil && (length > pageSize || v.body.partial.Load()) {
@@ -162,6 +167,26 @@ func (v *Version) unflip(block int) []byte {
 	}
 	data := make([]byte, length)
 	if _, err := v.readStored(block, data, 0); err != nil || sums == nil && isZero(data) || !sums.Unflip(data, v.content.BlockHash(block)) {
+		return nil
+	}
+	return data
+}
+
+// unflipEdit is unflip for the pages that an edit has written, before it is applied.
+func (v *Version) unflipEdit(block int) []byte {
+	v.mu.RLock()
+	defer v.mu.RUnlock()
+	data := make([]byte, v.content.BlockLength(block))
+	if v.readUnverified(data, blockStart(block)) != nil {
+		return nil
+	}
+	sums := record.SumPages(data)
+	for i := range sums {
+		if source, sum := v.state.GetCurrent().Page(blockStart(block)/pageSize + int64(i)); source >= record.SideA {
+			sums[i] = sum
+		}
+	}
+	if !sums.Unflip(data, v.content.BlockHash(block)) {
 		return nil
 	}
 	return data
