@@ -5,9 +5,18 @@
 - **Cause:** only a read that was under way waited out an outage. And an error counted only against files that its program had open at the time.
 - **Fix:** every read on demand waits until the outage is 70 s old. A failed read or open stays in the record of what its program knows, which outlasts the client, until it has read the file. What it then saves is held, with or without fsync. A temporary or ignored file only carries the reason, and is held by the rename that lets it out: not until then is it known whether it is an edit.
 - **Healthy twins, which sync:** an edit of a file that the program has read, a log, a database, and the work of shells, copiers and version control. Accepting one held file frees the program's next ones, or an editor would be held for days.
-- **Cost:** for a laptop's first 70 s without a network, a read on demand waits where it failed at once. A batch that skips an unreadable file has its later outputs held, all 300 in one test, until one `accept` of their directory.
+- **Cost:** for a laptop's first 70 s without a network, a read on demand waits where it failed at once.
 - **At first** only overwrites were held, to spare such a batch. But a render's frames are mostly new files, and the next job does not look at marks.
 - **Wrong at first:** it asked whether the program was a shell as its save was judged, when one that has just ended no longer looks like one. Ten real jobs were run beside the last release, and only that differed.
 - **Rejected:** a time limit, since a render goes on for hours with what it loaded at its start.
-- **Left:** nothing counts against a child that was forked after the failure, or after a failed lookup or listing.
-- **Tests:** `TestWhatAProgramSavesWithoutAFileThatItCouldNotReadIsHeld`, `TestAReadOnDemandWaitsOutAnOutage`.
+- **Then a batch that skipped an unreadable file had all its later outputs held,** 300 in one test. Its calls are a render's: a failed read, another read, a write. Only names differ, so the rule goes by them: an output is free if it is called after an input that was opened since the failure, and the program has so converted a file of the unreadable one's directory and extension.
+
+| Weighed for that | Why not |
+|---|---|
+| Free what follows the program's next input, as for a held file | A render reads its other textures next |
+| The same, but only after one output has been held | A render that lacks a fixed texture and reads a plate for each frame would be freed from its second frame |
+| Only ask for an input's name | `shot.png` is called after `shot.blend`, and a photo after itself though its watermark failed |
+
+- **A failed lookup or listing now counts as a failed read does,** until that program gets an answer there. A fork takes on its parent's failures. A child that runs another program does not, or one failed thumbnail in a file manager would hold the work of every editor that it starts.
+- **Left:** a batch whose outputs are not called after its inputs is still held. So is a program whose second try the kernel answers from a listing or a directory that another program has fetched.
+- **Tests:** `TestWhatAProgramSavesWithoutAFileThatItCouldNotReadIsHeld`, `TestAReadOnDemandWaitsOutAnOutage`, and those in `skipped_test.go`.

@@ -15,5 +15,5 @@
 - **That left steps which nothing ties:** `cp -a` of a directory with only links, `rsync -c` and a separate `rm`, and a copy that comes after the deletion has left.
 - **Their fix is one rule** (`moving/equals.go`): a namesake with the same bytes in another folder is the deleted file's copy, if within an hour programs here have read both, or have read the one and written the other again. So `cmp a b && rm a` is safe too.
 - **Cost:** whoever reads two folders, as a search does, and then deletes a file that has a namesake with its bytes, makes a revision of that too. It undoes a colleague's unseen deletion of it.
-- **Left:** what was read is forgotten in a restart. In a detour the deletion has left, so the file is only in history until the copy arrives.
+- **Left:** what was read [outlasts the client](a-restart-forgets-reads-and-searches.md), and not the machine. In a detour the deletion has left, so the file is only in history until the copy arrives.
 - **Tests:** `moving_equal_test.go`, `issues/moves-onto-equal-files`, `issues/loose-moves-onto-equal-files`.

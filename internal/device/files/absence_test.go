@@ -3,6 +3,7 @@ package files_test
 import (
 	"os"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -65,5 +66,46 @@ func TestAProgramThatFoundNoDirectoryReplacesNoFileThatCameSince(t *testing.T) {
 			program.play(play[1])
 			require.Equal(t, kept, slices.Contains(contents(requireSame(a, b)), unread), play)
 		})
+	}
+}
+
+func TestARestartForgetsNoSearchAndRevivesNone(t *testing.T) {
+	for steps, want := range map[string][]string{
+		"stat f":              {unread, "mine"},
+		"stat f;s;sh f":       {"mine"}, // Its command has made the file.
+		"stat f;sh f":         {"mine"},
+		"stat f;s;restart":    {unread, "mine"},
+		"stat f;restart;sh f": {"mine"},
+	} {
+		for _, isKilled := range []bool{false, true} {
+			inBubble(t, func(t *testing.T, s *servers) {
+				a, b := s.join("a"), s.join("b")
+				restart := func() {
+					if time.Sleep(time.Second); isKilled {
+						a.kill()
+					}
+					a.stop()
+					a.start()
+					a.connect()
+				}
+				script := a.shell().process
+				for step := range strings.SplitSeq(steps, ";") {
+					switch step {
+					case "restart":
+						restart()
+					case "sh f":
+						a.as(script).tool("cp").write("f", "a template")
+					default:
+						a.as(script).play(step)
+					}
+				}
+				settle(a, b)
+				b.play("u f")
+				settle(b, a)
+				restart()
+				a.as(script).tool("cp").write("f", "mine")
+				require.ElementsMatch(t, want, contents(requireSame(a, b)), steps)
+			})
+		}
 	}
 }

@@ -46,7 +46,8 @@ func (c *Core) LookupFor(p Process, directory Node, name string, again bool) (at
 	if parent == nil {
 		return attr, false, err
 	}
-	switch place := placeIn(parent.id, name); {
+	place := placeIn(parent.id, name)
+	switch c.intent.LookUp(p, parent.folder.shared(), place, err); {
 	case errors.Is(err, syscall.ENOENT) && c.deniesRefresh(p, parent, name):
 		return attr, true, syscall.EACCES
 	case errors.Is(err, syscall.ENOENT):
@@ -183,6 +184,11 @@ func (c *Core) ReadDir(directory Node, after uint64, lookup bool, add func(DirEn
 	}
 	c.makeNamesDurable(listingOf(parent.folder, parent.id), unsynced...)
 	return nil
+}
+
+// NoteListing follows a program's first ReadDir of a listing, and any that fails.
+func (c *Core) NoteListing(p Process, directory Node, err error) {
+	c.locked(func() { e, _ := c.directory(directory); c.intent.List(p, e.view(), err) })
 }
 
 // Readlink returns a symbolic link's target.

@@ -21,7 +21,7 @@ type forMoves struct{ view }
 
 func (c *Core) moves() moving.Moves {
 	return moving.Moves{
-		Core: forMoves{view{c}}, Index: c.index, Device: c.cfg.Device, Tick: c.intent.Tick, IsOpenToOthers: c.intent.IsOpenToOthers,
+		Core: forMoves{view{c}}, Index: c.index, Ring: c.intent.Reads(), Device: c.cfg.Device, Tick: c.intent.Tick, IsOpenToOthers: c.intent.IsOpenToOthers,
 		Tables: moving.Tables{Waiting: tree.Table(movingTable), Idle: tree.Table(movedTable), Copies: tree.Table(copiedTable), Refused: tree.Table(refusedTable)},
 	}
 }

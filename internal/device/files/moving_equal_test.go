@@ -177,6 +177,19 @@ func TestAMoveOntoAnEqualFileCountsThoughNothingTiesItsSteps(t *testing.T) {
 			m.wait()
 			m.program().write("../archive/a1", text)
 		}, true},
+		"compared before a crash": {func(m *mover) {
+			read(m, "job/a1")
+			read(m, "../archive/a1")
+			m.kill()
+			m.restart()
+			remove(m, "job/a1")
+		}, true},
+		"by a detour, with a restart": {func(m *mover) {
+			text := read(m, "job/a1")
+			m.restart()
+			m.program().write("../archive/a1", text)
+			remove(m, "job/a1")
+		}, true},
 		"only the original is read": {func(m *mover) { read(m, "job/a1"); remove(m, "job/a1") }, false},
 		"only its equal is read":    {func(m *mover) { read(m, "../archive/a1"); remove(m, "job/a1") }, false},
 		"nothing is deleted":        {func(m *mover) { read(m, "job/a1"); m.program().write("../archive/a1", read(m, "../archive/a1")) }, false},

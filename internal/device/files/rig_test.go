@@ -194,6 +194,7 @@ type member struct {
 var (
 	lastProcess atomic.Uint32
 	parents     sync.Map
+	forks       sync.Map
 	ended       sync.Map // Editors that have.
 )
 
@@ -231,9 +232,11 @@ func (editors) Fence() func(uint64) bool {
 func (editors) Describe(p files.Process) (files.ProcessInfo, bool) {
 	parent, _ := parents.LoadOrStore(p, files.Process(0))
 	_, hasEnded := ended.Load(p)
+	_, isFork := forks.Load(p)
 	command := editors{}.Watch(p).Status().Command
 	return files.ProcessInfo{
 		Stamp: uint64(p), Started: uint64(p), Parent: parent.(files.Process), IsShell: command.IsShell(), IsVersionControl: command.Name == "git", Copies: command.Name == "cp",
+		IsFork: isFork,
 	}, p >= firstEditor && !hasEnded
 }
 

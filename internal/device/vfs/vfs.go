@@ -32,6 +32,7 @@ type Names interface {
 	AwaitNames(directory Node)
 	NoteLookup(p Process, directory Node, name string) (isWatched bool)
 	ReadDir(directory Node, after uint64, lookup bool, add func(DirEntry) bool) error
+	NoteListing(p Process, directory Node, err error)
 	Mkdir(directory Node, name string, mode fs.FileMode) (Attr, error)
 	Symlink(directory Node, name, target string) (Attr, error)
 	Link(p Process, node, directory Node, name string) (Attr, error)

@@ -60,6 +60,10 @@ func (in *Intake) ReadDir(directory vfs.Node, after uint64, lookup bool, add fun
 	return in.caughtUp().ReadDir(directory, after, lookup, add)
 }
 
+func (in *Intake) NoteListing(p vfs.Process, directory vfs.Node, err error) {
+	in.caughtUp().NoteListing(p, directory, err)
+}
+
 func (in *Intake) NoteLookup(p vfs.Process, directory vfs.Node, name string) bool {
 	return in.caughtUp().NoteLookup(p, directory, name)
 }

@@ -307,7 +307,7 @@ func (a *adapter) ReadDirPlus(_ <-chan struct{}, in *fuse.ReadIn, out *fuse.DirE
 	for ; in.Offset < uint64(len(dots)); in.Offset++ {
 		out.AddDirLookupEntry(fuse.DirEntry{Name: dots[in.Offset], Mode: unix.S_IFDIR})
 	}
-	return status(a.core.ReadDir(nodeOf(in.NodeId), in.Offset, true, func(e vfs.DirEntry) bool {
+	err := a.core.ReadDir(nodeOf(in.NodeId), in.Offset, true, func(e vfs.DirEntry) bool {
 		entry := out.AddDirLookupEntry(fuse.DirEntry{Name: e.Name, Mode: typeBits(e.Attr.Mode), Ino: e.Attr.Inode, Off: e.Cookie})
 		if entry != nil {
 			if a.entry(entry, in.NodeId, e.Name, e.Attr, nil); expected {
@@ -315,7 +315,11 @@ func (a *adapter) ReadDirPlus(_ <-chan struct{}, in *fuse.ReadIn, out *fuse.DirE
 			}
 		}
 		return entry != nil
-	}))
+	})
+	if err != nil || in.Offset == uint64(len(dots)) {
+		a.core.NoteListing(a.processes.Owner(in.Pid), nodeOf(in.NodeId), err)
+	}
+	return status(err)
 }
 
 func (a *adapter) FsyncDir(_ <-chan struct{}, in *fuse.FsyncIn) fuse.Status {

@@ -24,7 +24,7 @@ type Use struct {
 
 	// committed is one more than the draft's count of changes when a close made it a finished save.
 	committed     uint64
-	hadInputs     uint64        // Likewise, if its program had failed no read by its last close.
+	hadInputs     uint64        // Likewise, if its program lacked nothing for it at its last close.
 	outlived      *time.Timer   // Takes back the mark of a close that no release follows.
 	opened        int64         // By Tick.
 	passed        *held.Intake  // The last that was looked into.
@@ -95,7 +95,9 @@ func (j *Judge) Flush(h *Handle, closer vfs.Closer) {
 		h.Use.Closed(finished.ID(closer.Process), closer.Status, j.misled, h.Use.ClosedAt)
 		j.judgeCloseOfMany(h, closer.Asking)
 		if w := h.Inode.Draft(); w != nil {
-			if h.Use.hadInputs = 0; !w.Mapped && !cmp.Or(w.Author, h.Use.program).LacksInput() {
+			author, name := cmp.Or(w.Author, h.Use.program), nameAt(j.entryOf(h.Inode).GetPlace())
+			author.NoteOutput(name)
+			if h.Use.hadInputs = 0; !w.Mapped && !author.Lacks(name) {
 				h.Use.hadInputs = w.Changes + 1
 			}
 		}
@@ -282,7 +284,7 @@ func (j *Judge) lacksInput(h *Handle) bool {
 	w, e := h.Inode.Draft(), j.entryOf(h.Inode)
 	program := cmp.Or(w.Author, h.Use.program)
 	isAppend := w.Author == nil && j.savedSize(h.Inode) > 0
-	if e.Entry == nil || !program.LacksInput() || h.Use.hadInputs == w.Changes+1 || isAppend || program.Edits(j.TargetOf(e)) {
+	if e.Entry == nil || h.Use.hadInputs == w.Changes+1 || !program.Lacks(nameAt(e.Place)) || isAppend || program.Edits(j.TargetOf(e)) {
 		return false
 	}
 	return h.Use.FollowsItsInput(j.describeSave(h)) && !habits.BringsTrees.Of(string(w.Writer))

@@ -2,20 +2,27 @@ package intent
 
 import (
 	"encoding/binary"
+	"time"
 
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 
 	"vouch/internal/device/programs/seenfile"
 	"vouch/internal/device/rules/seen"
+	"vouch/internal/device/sync/moving"
 	"vouch/internal/device/tree"
 )
 
-const maxBirths = 1024
+const (
+	maxBirths = 1024
+	// missDelay is longer than passes between a program's search for a name and its making of that.
+	missDelay = 100 * time.Millisecond
+)
 
 // knowledge is what the running programs know of the files. Package seen has the rule that it serves.
 type knowledge struct {
 	seen       *seen.Table
 	seenFile   *seenfile.File
+	reads      moving.Ring
 	tick       func() int64                  // Nanoseconds that only grow, near to the wall clock's.
 	births     *simplelru.LRU[uint64, birth] // By inode, since the kernel may forget a node at any time.
 	rereadings map[*Handle]*seen.Rereading
@@ -27,7 +34,8 @@ func (j *Judge) Load(indexIsInDoubt, forgotWork bool) {
 	j.knowledge = knowledge{tick: j.newTicker(), births: newLRU[uint64, birth](maxBirths), rereadings: map[*Handle]*seen.Rereading{}}
 	j.seen = seen.NewTable(j.cfg.Processes.Describe, j.tick, j.log)
 	file, entries, whole := seenfile.Open(j.cfg.Homes)
-	j.seenFile = file
+	j.seenFile, j.reads = file, moving.OpenRing(j.cfg.Homes.Memory, j.tick())
+	j.seen.WantLogMisses = func() { time.AfterFunc(missDelay, func() { j.core.Locked(j.seen.LogMisses) }) }
 	j.seen.Load(entries)
 	hasRun := j.cfg.Tables.HasRun.Key()
 	if isFirstRun := !indexIsInDoubt && j.cfg.Index.Get(hasRun) == nil; !whole && !j.importViews(indexIsInDoubt) && !isFirstRun {
@@ -93,6 +101,9 @@ func (j *Judge) newTicker() func() int64 {
 	}
 }
 
+// Reads returns what moves between folders keep with the rest.
+func (j *Judge) Reads() *moving.Ring { return &j.reads }
+
 // Tick returns the time for Stored.ArrivedNs.
 func (j *Judge) Tick() int64 { return j.tick() }
 
@@ -125,5 +136,7 @@ func (j *Judge) Prune() { j.seen.Prune() }
 func (j *Judge) Close() {
 	j.cfg.Aftermath.End(j.cfg.Stopwatch())
 	j.ledger.Close()
+	j.reads.Close()
+	j.seen.LogMisses()
 	j.seenFile.Close(j.liveEntries())
 }

@@ -2,7 +2,9 @@ package intent
 
 import (
 	"bytes"
+	"errors"
 	"slices"
+	"syscall"
 
 	"github.com/zeebo/xxh3"
 
@@ -83,6 +85,30 @@ func (j *Judge) descend(p Process, f *tree.Folder, place *wire.Place) {
 // Miss hears that a process has found nothing at a place.
 func (j *Judge) Miss(p Process, f *tree.Folder, place *wire.Place) {
 	j.seen.Miss(p, j.pathOf(f, place))
+}
+
+// LookUp hears how a lookup has ended.
+func (j *Judge) LookUp(p Process, f *tree.Folder, place *wire.Place, err error) {
+	j.noteAnswer(p, func() uint64 { return j.pathOf(f, place) }, nameAt(place), err)
+}
+
+// List hears how a listing has begun.
+func (j *Judge) List(p Process, directory tree.File, err error) {
+	if directory.Exists() {
+		j.noteAnswer(p, func() uint64 { return ^j.pathOf(directory.Folder, directory.Place) }, seen.Name{}, err)
+	}
+}
+
+func (j *Judge) noteAnswer(p Process, path func() uint64, name seen.Name, err error) {
+	if errors.Is(err, syscall.EIO) {
+		j.Program(p).FailToLearn(path(), name)
+	} else if j.seen.HasFailed(p) {
+		j.Program(p).Learn(path())
+	}
+}
+
+func nameAt(place *wire.Place) seen.Name {
+	return seen.Name{Directory: place.GetDirectory(), Base: place.GetName()}
 }
 
 // Find hears that it has found a file, and reports whether the next lookup there matters too. The kernel's own repetition of one does not count.

@@ -6,6 +6,7 @@ import (
 
 	"vouch/internal/device/rules/entry"
 	"vouch/internal/device/rules/finished"
+	"vouch/internal/device/rules/held"
 	"vouch/internal/device/rules/seen"
 	"vouch/internal/device/rules/settle"
 	"vouch/internal/device/rules/sharing"
@@ -62,7 +63,8 @@ func (m *Move) EndsSave(e tree.File) bool {
 func (m *Move) Place(e, heir tree.File) Placing {
 	j := m.j
 	m.judged = j.judgePlacing(m.process, e, heir, m.to)
-	if p := m.judged.Program; p.LacksInput() && e.GetSaved().GetDoubt() != nil && heir.Entry != nil && p.Edits(j.TargetOf(heir)) {
+	p, name := m.judged.Program, nameAt(m.to)
+	if p.NoteOutput(name); carries(e, held.WithoutInput) && p.Lacks(seen.Name{}) && (!p.Lacks(name) || heir.Entry != nil && p.Edits(j.TargetOf(heir))) {
 		j.core.Annotate(e.Key, func(saved *entry.Stored) { saved.Doubt = doubt.Without(saved.Doubt, finished.LacksInput) })
 	}
 	if m.wasStale = m.Mover.Stale(m.from, seen.Replace); heir.Entry != nil {

@@ -37,7 +37,8 @@ func (j *Judge) WhyHold(e, renamed tree.File, to *wire.Place) (finished.Verdict,
 	case carries(e, held.WithoutInput):
 		author, replaced := j.birthOf(e).author, j.replacedAt(e.Folder, to)
 		isEdit := e.Key == renamed.Key && replaced.Entry != nil && author.Edits(j.TargetOf(replaced))
-		return held.WithoutInput, !isEdit && (author == nil || author.LacksInput())
+		author.NoteOutput(nameAt(to))
+		return held.WithoutInput, !isEdit && (author == nil || author.Lacks(nameAt(to)))
 	}
 	return finished.Verdict{}, false
 }

@@ -41,7 +41,9 @@ func (j *Judge) OpenToRead(h *Handle) (isWatched bool) {
 			f, place := e.Folder, e.Place
 			j.rules.NoteOpening(e, program, func() { j.noteSource(program, f, place) })
 		}
-		j.takeIn(program, e)
+		if j.takeIn(program, e); !h.Writable() && e.Place != nil {
+			program.NoteInput(nameAt(e.Place))
+		}
 		stale := program.Stale(t, seen.Replace)
 		switch {
 		case j.isPartOfOfficeSave(h, e, stale), stale && w.hidesLastSave():
@@ -152,7 +154,7 @@ func (j *Judge) FailRead(h *Handle, offset, end int64) {
 		if entry.VersionOf(e.Saved).Theirs == 0 {
 			j.CountAsTheirs(e)
 		}
-		program.FailToRead(j.TargetOf(e))
+		program.FailToRead(j.TargetOf(e), nameAt(e.Place))
 		isTakenBack = true
 	}
 	if isTakenBack {

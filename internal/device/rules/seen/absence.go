@@ -50,6 +50,7 @@ func (t *Table) Miss(process Process, path uint64) {
 }
 
 func (t *Table) addMiss(path uint64, m *miss) {
+	t.touchMisses(path)
 	misses, _ := t.misses.Get(path)
 	if i := slices.IndexFunc(misses, func(old *miss) bool { return old.program == m.program }); i >= 0 {
 		if m.isRepeated, m.pause = true, misses[i].pause; m.at-misses[i].at >= leastPause {
@@ -109,6 +110,7 @@ func (t *Table) Find(process Process, path uint64) {
 	p, now := t.searcher(process), t.now()
 	t.dropMisses(path, func(m *miss) bool {
 		if m.program == p && m.foundAt == 0 {
+			t.touchMisses(path)
 			m.foundAt = now
 			return false
 		}
@@ -128,6 +130,7 @@ func (p *Program) Remove(path uint64) {
 	misses, _ := p.table.misses.Peek(path)
 	for _, m := range misses {
 		if m.program == p {
+			p.table.touchMisses(path)
 			m.standsAt = m.at
 		}
 	}
@@ -179,8 +182,12 @@ func (p *Program) isCommandOf(q *Program) bool {
 
 func (t *Table) dropMisses(path uint64, drops func(*miss) bool) {
 	if misses, missed := t.misses.Peek(path); missed {
-		if misses = slices.DeleteFunc(misses, drops); len(misses) > 0 {
-			t.misses.Add(path, misses)
+		left := slices.DeleteFunc(misses, drops)
+		if len(left) < len(misses) {
+			t.touchMisses(path)
+		}
+		if len(left) > 0 {
+			t.misses.Add(path, left)
 		} else {
 			t.misses.Remove(path)
 		}

@@ -29,8 +29,8 @@ func TestAShellLacksNoInputThoughItHasEndedSince(t *testing.T) {
 	for _, isShell := range []bool{true, false} {
 		m := newMachine()
 		m.processes[process] = seen.ProcessInfo{Stamp: 1, IsShell: isShell}
-		m.Program(process).FailToRead(theirs)
+		m.Program(process).FailToRead(theirs, seen.Name{})
 		m.processes[process] = seen.ProcessInfo{Stamp: 1}
-		require.Equal(t, !isShell, m.Program(process).LacksInput())
+		require.Equal(t, !isShell, m.Program(process).Lacks(seen.Name{}))
 	}
 }

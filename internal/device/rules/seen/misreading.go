@@ -58,29 +58,72 @@ func (p *Program) noteIfUnreadable(d *dated) {
 	}
 }
 
-// LacksInput reports whether p has failed to read some file, and has not read that since.
-func (p *Program) LacksInput() bool {
-	if p == nil {
-		return false
+func (p *Program) nameFailure(d *dated, name Name) {
+	if p.unread[d] {
+		if p.conversions.failed == nil {
+			p.conversions.failed = map[*dated]Name{}
+		}
+		p.conversions.failed[d] = name
 	}
-	for d := range p.unread {
-		if p.byFile[d.File] == d && d.RevisionOf == unreadable {
+}
+
+// FailToLearn records that p could not be told what is at a path, or under the path's complement what is in it.
+func (p *Program) FailToLearn(path uint64, name Name) {
+	if !p.isShell() && !p.info.IsMany {
+		p.store(Record{Path: noPath, File: path, RevisionOf: unreadable})
+		p.nameFailure(p.byFile[path], name)
+	}
+}
+
+// Learn ends that.
+func (p *Program) Learn(path uint64) {
+	if len(p.unread) > 0 {
+		p.excuse(p.byFile[path])
+	}
+}
+
+// HasFailed is false of a process that has nothing to Learn. It costs no look at that.
+func (t *Table) HasFailed(process Process) bool {
+	p := t.programs[process]
+	return p != nil && len(p.unread) > 0
+}
+
+// failures yields what p has failed to read, and has not read since, with the program that has the record. A fork starts with those of its parent.
+func (p *Program) failures(yield func(*Program, *dated) bool) {
+	for q, child := p, p; q != nil && (q == p || child.info.IsFork); q, child = q.parent, q {
+		for d := range q.unread {
+			if q.byFile[d.File] != d || d.RevisionOf != unreadable {
+				delete(q.unread, d)
+				delete(q.conversions.failed, d)
+			} else if (q == p || d.since < child.met && p.byFile[d.File] == nil && child.isStillFork()) && !yield(q, d) {
+				return
+			}
+		}
+	}
+}
+
+func (p *Program) isStillFork() bool {
+	if info, alive := p.table.describe(p.process); info.Stamp != 0 && p.is(info, alive) {
+		p.info.IsFork = info.IsFork
+	}
+	return p.info.IsFork
+}
+
+// Lacks reports whether an output may be all that p could make without something that it has failed to read.
+func (p *Program) Lacks(output Name) bool {
+	for q, d := range p.failures {
+		if !p.hasSkipped(d, q.conversions.failed[d], output) {
 			return true
 		}
-		delete(p.unread, d)
 	}
 	return false
 }
 
 // ExcuseFailedReads runs once a person has vouched for what p made without those files. It stays stale on them.
 func (p *Program) ExcuseFailedReads() {
-	if p == nil {
-		return
+	for q, d := range p.failures {
+		q.excuse(d)
 	}
-	for d := range p.unread {
-		p.excuse(d)
-	}
-	p.unread = nil
 }
 
 func (p *Program) excuse(d *dated) {

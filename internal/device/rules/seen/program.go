@@ -16,6 +16,7 @@ type Program struct {
 	process Process
 	info    ProcessInfo
 	checked int64 // When info was last found to be its own.
+	met     int64 // When it first called, since the client started.
 	parent  *Program
 	kin     []*Program // Those that may have started it, if its parent has only adopted it.
 	heardBy []listener // Nil until it reads.
@@ -37,7 +38,9 @@ type Program struct {
 
 	counts   counts
 	openings map[Opening]bool
-	unread   map[*dated]bool // See Program.LacksInput.
+	unread   map[*dated]bool // See Program.Lacks.
+
+	conversions conversions
 
 	gaps   Gaps
 	byPath map[uint64]*dated
@@ -124,6 +127,7 @@ func recordOf(t Target, source Source) Record {
 func (p *Program) Read(t Target) {
 	p.table.noteShown(t)
 	p.excuse(p.byFile[^t.File])
+	p.Learn(t.Path)
 	if p.lastRead = nil; !p.noteReading(t) {
 		return
 	}
@@ -157,12 +161,13 @@ func (p *Program) CorrectReading(noted, shown Target) {
 }
 
 // FailToRead takes back a Read, also from those that take in p's output. They may still patch the target.
-func (p *Program) FailToRead(t Target) {
+func (p *Program) FailToRead(t Target, name Name) {
 	failed := Record{Glanced: t.Theirs, Source: ByReading}
 	if !p.isShell() { // It keeps no document. That is asked now, since nothing tells a shell once it has ended.
 		failed.RevisionOf = unreadable
 	}
 	p.put(t, failed)
+	p.nameFailure(p.byFile[t.File], name)
 	for _, l := range p.listeners() {
 		if old, knows := l.own(t); knows && old.Content == t.Content && (l.substitutes || old.Source == ByChild) {
 			l.put(t, Record{Glanced: t.Theirs, Source: old.Source})

@@ -57,7 +57,7 @@ func (r *Rereading) NoteMappedWrite() {
 // NoteFailure takes the reading back: a program that could not read on keeps the text that it had. Only a read to the end counts after that.
 func (r *Rereading) NoteFailure() {
 	if !r.isBackup && !r.isGlance(r.readTo) {
-		r.program.FailToRead(r.target)
+		r.program.FailToRead(r.target, Name{})
 		r.program.Unread(r.target, r.known)
 		r.program.Glance(r.target)
 	}

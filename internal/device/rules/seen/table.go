@@ -62,6 +62,9 @@ const (
 
 // Table is what the running programs of one device know.
 type Table struct {
+	// WantLogMisses asks for a call of LogMisses soon. It may be nil.
+	WantLogMisses func()
+
 	describe func(Process) (info ProcessInfo, alive bool)
 	now      func() int64
 	log      func(Entry)
@@ -73,6 +76,7 @@ type Table struct {
 	ownSaves   *simplelru.LRU[uint64, Version]      // By file.
 	ways       *simplelru.LRU[uint64, []Way]        // By the path that they lead to.
 	misses     *simplelru.LRU[uint64, []*miss]      // By path.
+	unlogged   map[uint64]bool                      // The paths whose misses the log lacks, and whether it has earlier ones.
 	readings   *simplelru.LRU[uint64, pathReadings] // By path.
 	copiers    *simplelru.LRU[uint64, []reading]    // By file.
 	savers     *simplelru.LRU[Sum, saver]
@@ -91,6 +95,7 @@ func NewTable(describe func(Process) (ProcessInfo, bool), now func() int64, log 
 	t := &Table{
 		describe: describe, now: now, log: log, programs: map[Process]*Program{},
 		ownSaves: ownSaves, ways: ways, misses: misses, readings: readings, copiers: copiers, savers: savers, missedLeft: map[uint64]origin{},
+		unlogged: map[uint64]bool{},
 	}
 	t.left, _ = simplelru.NewLRU(2*maxOwnSaves, t.keepIfMissed)
 	return t
@@ -116,7 +121,7 @@ func (t *Table) find(process Process, ancestors int) *Program {
 	}
 	info, alive := t.describe(process)
 	if p == nil || !p.is(info, alive) {
-		p = &Program{table: t, process: process}
+		p = &Program{table: t, process: process, met: now}
 	}
 	if p.checked, p.isSketch = now, t.searching; p.info.Stamp == 0 {
 		if p.info = info; !alive {
@@ -215,6 +220,8 @@ const (
 	ofRollback
 	// ofOpening is a process's Opening: its folder in Path, its directory in File, and ByChild if that was its job's.
 	ofOpening
+	// ofMiss has a miss's times in Gaps and RevisionOf, its pause in File, and ByReading if it was repeated. With no process, it ends all of Path's.
+	ofMiss
 )
 
 func (p *Program) gapsEntry() Entry {
@@ -248,6 +255,8 @@ func (t *Table) Load(entries []Entry) {
 		case !p.is(ProcessInfo{Stamp: e.Stamp}, p.info.Stamp != gone):
 		case e.Kind == ofOpening:
 			p.addOpening(Opening{e.Path, e.File, e.Source == ByChild})
+		case e.Kind == ofMiss:
+			p.loadMiss(e)
 		case e.Path != 0:
 			since := min(e.Gaps.Reads, t.now()) // The clock may have been set back.
 			p.list(&dated{e.Record, since, min(cmp.Or(e.Gaps.Saves, since), since)})
@@ -264,6 +273,8 @@ func (t *Table) loadOwn(e Entry) {
 		t.setLeft(e.Path, origin{e.Theirs, e.Content, e.Gaps.Reads})
 	case e.Kind == ofRollback:
 		t.wentBack = min(e.Gaps.Reads, t.now())
+	case e.Kind == ofMiss:
+		t.misses.Remove(e.Path)
 	case e.Kind == ofCopy:
 		t.loadCopy(e)
 	case e.Path != 0:
@@ -293,6 +304,11 @@ func (t *Table) Entries() (entries []Entry) {
 		}
 		for _, r := range p.pathless() {
 			entries = append(entries, p.recordEntry(r))
+		}
+	}
+	for _, path := range t.misses.Keys() {
+		if entries = append(entries, t.missEntries(path)...); t.isUnlogged(path) {
+			t.unlogged[path] = true
 		}
 	}
 	if t.wentBack != 0 {

@@ -74,7 +74,17 @@ func (m Moves) Open(e tree.File, run uint64) {
 	if m.isIdle() || !e.Exists() {
 		return
 	}
-	m.Core.State(e.Folder).reads.note(read{m.versionOf(e), e.ID, xxh3.Hash(e.Place.Name), run, m.Tick()})
+	r := read{m.versionOf(e), e.ID, xxh3.Hash(e.Place.Name), run, m.Tick()}
+	m.readsIn(e.Folder).note(r)
+	m.Ring.add(e.Folder.Id, r)
+}
+
+func (m Moves) readsIn(f *tree.Folder) *reads {
+	all := &m.Core.State(f).reads
+	for _, r := range m.Ring.take(f.Id) {
+		all.note(r)
+	}
+	return all
 }
 
 func (m Moves) versionOf(e tree.File) version {
@@ -130,7 +140,7 @@ func (m Moves) tieToReads(e tree.File, run uint64) {
 		if f == e.Folder {
 			continue
 		}
-		for _, read := range m.Core.State(f).reads.take(saved, xxh3.Hash(e.Place.Name), run) {
+		for _, read := range m.readsIn(f).take(saved, xxh3.Hash(e.Place.Name), run) {
 			if saved.Sum == 0 && read.name != xxh3.Hash(e.Place.Name) && m.IsOpenToOthers(e.Key, read.run) {
 				continue // Only its size speaks for it, and that of a growing file passes through all.
 			}

@@ -182,7 +182,7 @@ func (m Moves) isAddition(directory tree.File, r record, e tree.File, arrivedNs 
 		return false
 	}
 	return r.Link.ByRename || bytes.Equal(directory.Place.GetName(), m.get(m.keyOf(r)).GetPlace().GetName()) ||
-		!slices.ContainsFunc(m.Core.State(e.Folder).reads.latest(m.versionOf(e).Sum), func(r read) bool { return r.file == e.ID }) ||
+		!slices.ContainsFunc(m.readsIn(e.Folder).latest(m.versionOf(e).Sum), func(r read) bool { return r.file == e.ID }) ||
 		m.wasCopiedWhole(directory, r)
 }
 

@@ -20,7 +20,7 @@ func (m Moves) isUnchanged(e tree.File) bool {
 
 // wasRead reports whether a file has lately been opened with some content.
 func (m Moves) wasRead(e tree.File, sum uint64) bool {
-	return slices.ContainsFunc(m.Core.State(e.Folder).reads.latest(sum), func(r read) bool { return r.file == e.ID && m.isRecent(r.atNs) })
+	return slices.ContainsFunc(m.readsIn(e.Folder).latest(sum), func(r read) bool { return r.file == e.ID && m.isRecent(r.atNs) })
 }
 
 // comparedWith returns such a namesake of a file that is being deleted, or none. Links are copied unread, and all empty files are alike.
@@ -32,7 +32,7 @@ func (m Moves) comparedWith(e tree.File, now version) tree.File {
 		if f == e.Folder || m.Core.IsStopped(f) {
 			continue
 		}
-		for _, r := range slices.Backward(m.Core.State(f).reads.latest(now.Sum)) {
+		for _, r := range slices.Backward(m.readsIn(f).latest(now.Sum)) {
 			twin := m.Core.Get(f.Key(r.file))
 			if m.isRecent(r.atNs) && twin.Exists() && twin.Agreed != nil && twin.Kind == e.Kind && bytes.Equal(twin.Place.Name, e.Place.Name) && m.versionOf(twin).Sum == now.Sum {
 				return twin

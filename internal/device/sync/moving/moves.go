@@ -92,6 +92,7 @@ type lastCopy struct {
 type Moves struct {
 	Core  Core
 	Index *index.Index
+	Ring  *Ring
 	Tables
 	Device string
 	Tick   func() int64 // As in Stored.ArrivedNs.
