@@ -1,6 +1,8 @@
 package apps
 
 import (
+	"bufio"
+	"errors"
 	"fmt"
 	"net"
 	"os"
@@ -17,10 +19,11 @@ import (
 
 // lendExits does what vouch-exits.socket and its service do, and returns the socket.
 func lendExits(t *testing.T) string {
-	dir, err := os.MkdirTemp("", "exits") // A test's own may have too long a name.
+	dir, err := os.MkdirTemp("/tmp", "exits") // A test's own may have too long a name, or be closed to other users.
 	require.NoError(t, err)
 	listener, err := net.ListenUnix("unix", &net.UnixAddr{Name: filepath.Join(dir, "s")})
 	require.NoError(t, err)
+	require.NoError(t, errors.Join(os.Chmod(dir, 0o755), os.Chmod(listener.Addr().String(), 0o666)))
 	done := make(chan struct{})
 	t.Cleanup(func() {
 		_ = listener.Close()
@@ -30,7 +33,7 @@ func lendExits(t *testing.T) string {
 	go func() {
 		defer close(done)
 		for connection, err := listener.AcceptUnix(); err == nil; connection, err = listener.AcceptUnix() {
-			service := exec.Command("setpriv", "--bounding-set", "-all,+net_admin", testbed.Program, "lend-exits")
+			service := exec.Command("setpriv", "--bounding-set", "-all,+net_admin,+bpf", testbed.Program, "lend-exits")
 			input, _ := connection.File()
 			service.Stdin = input
 			said, err := service.CombinedOutput()
@@ -39,6 +42,42 @@ func lendExits(t *testing.T) string {
 		}
 	}()
 	return listener.Addr().String()
+}
+
+// borrowing borrows a connector, has its own child fail, and waits for another user's to do so. It then says which it has heard of.
+const borrowing = `
+import os, socket, struct, sys
+lender = socket.socket(socket.AF_UNIX); lender.connect(sys.argv[1])
+connector = socket.socket(fileno=socket.recv_fds(lender, 1, 1)[1][0])
+try: connector.setsockopt(socket.SOL_SOCKET, 27, 0); print("it removed the filter") # SO_DETACH_FILTER
+except PermissionError: pass
+print("ready", flush=True); other = int(input())
+own = os.fork() or os._exit(3); os.wait(); connector.settimeout(100); heard = set()
+while ("exit", own) not in heard:
+    event = connector.recv(128); kind, exited, born = struct.unpack_from("I12xI4xI", event, 36)
+    heard.add(("fork", born) if kind == 1 else ("exit", exited))
+print(sorted(kind for kind, id in heard if id == own), sorted(kind for kind, id in heard if id == other))`
+
+func TestALentConnectorTellsOnlyOfItsOwnUsersProcesses(t *testing.T) {
+	need(t, "setpriv")
+	if os.Geteuid() != 0 || lackedWithConnector() != 0 {
+		t.Skip("lending the process connector takes root, outside a container")
+	}
+	user := fmt.Sprint(1<<20 + os.Getpid())
+	borrower := exec.Command("setpriv", "--reuid", user, "--regid", user, "--clear-groups", "/usr/bin/python3", "-c", borrowing, lendExits(t))
+	input, _ := borrower.StdinPipe()
+	output, _ := borrower.StdoutPipe()
+	borrower.Stderr = os.Stderr
+	require.NoError(t, borrower.Start())
+	defer func() { _, _ = input.Close(), borrower.Wait() }()
+	lines := bufio.NewScanner(output)
+	lines.Scan()
+	require.Equal(t, "ready", lines.Text())
+	other := exec.Command("false")
+	require.Error(t, other.Run())
+	fmt.Fprintln(input, other.Process.Pid)
+	lines.Scan()
+	require.Equal(t, "['exit', 'fork'] []", lines.Text())
 }
 
 func TestAClientThatIsLentTheConnectorTellsQuickPipelinesApart(t *testing.T) {

@@ -61,6 +61,7 @@ type exits struct {
 	socket int
 	bell   bell
 	works  bool // Something has come. The kernel ignores some listeners without a word.
+	isLent bool // It hears only of this user's processes.
 
 	births   *[maxBirths]birth // An exit names no parent if that was quick to collect it.
 	failures []failure         // The latest, oldest first.
@@ -72,8 +73,11 @@ func (t *Table) listenForExits() {
 	if unix.Stat("/proc/self/ns/pid", &namespace) != nil || namespace.Ino != firstNamespace {
 		return
 	}
-	socket, err := openConnector()
-	if errors.Is(err, unix.EPERM) {
+	socket, err := openConnector(func(socket int) error {
+		return unix.SetsockoptSockFprog(socket, unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, &unix.SockFprog{Len: uint16(len(forksAndExits)), Filter: &forksAndExits[0]})
+	})
+	isLent := errors.Is(err, unix.EPERM)
+	if isLent {
 		socket, err = borrowConnector()
 	}
 	if err != nil {
@@ -83,18 +87,18 @@ func (t *Table) listenForExits() {
 		_ = unix.SetsockoptInt(socket, unix.SOL_SOCKET, unix.SO_RCVBUF, socketRoom) // The kernel grants what it may.
 	}
 	room, _ := unix.GetsockoptInt(socket, unix.SOL_SOCKET, unix.SO_RCVBUF)
-	t.exits = exits{socket: socket, births: new([maxBirths]birth)}
+	t.exits = exits{socket: socket, isLent: isLent, births: new([maxBirths]birth)}
 	go t.gatherExits(time.Duration(room/eventRoom) * eventGap)
 }
 
-// openConnector returns a socket that hears of forks and exits. Whoever it is lent to can make it hear nothing else.
-func openConnector() (int, error) {
+// openConnector returns a socket that hears what a filter passes. Whoever it is lent to can make it hear nothing else.
+func openConnector(attachFilter func(socket int) error) (int, error) {
 	socket, err := unix.Socket(unix.AF_NETLINK, unix.SOCK_DGRAM|unix.SOCK_NONBLOCK|unix.SOCK_CLOEXEC, unix.NETLINK_CONNECTOR)
 	if err != nil {
 		return -1, err
 	}
 	err = errors.Join(
-		unix.SetsockoptSockFprog(socket, unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, &unix.SockFprog{Len: uint16(len(forksAndExits)), Filter: &forksAndExits[0]}),
+		attachFilter(socket),
 		unix.SetsockoptInt(socket, unix.SOL_SOCKET, unix.SO_LOCK_FILTER, 1),
 		unix.Bind(socket, &unix.SockaddrNetlink{Groups: procConnector}),
 		subscribe(socket, exitEvent),
@@ -122,13 +126,15 @@ func highFirst(n uint32) uint32 {
 	return binary.BigEndian.Uint32(binary.NativeEndian.AppendUint32(nil, n))
 }
 
-// HearsExits reports whether the kernel has told of any process's end.
+// HearsExits reports whether the kernel tells of the end of any program that can use the mount.
 func (t *Table) HearsExits() bool {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.hearExits()
-	return t.exits.works
+	return t.hearsAll()
 }
+
+func (t *Table) hearsAll() bool { return t.exits.works && (!t.exits.isLent || !t.HasOtherUsers) }
 
 func (t *Table) gatherExits(pause time.Duration) {
 	t.mu.Lock()
@@ -174,6 +180,10 @@ func (t *Table) hearExits() {
 		} else if err != nil {
 			return
 		}
+		if !t.exits.works && !t.forgets {
+			_ = subscribe(t.exits.socket, onlyFailures) // Otherwise it hears more than it needs.
+		}
+		t.exits.works = true
 		if word := func(at int) uint32 { return binary.NativeEndian.Uint32(buffer[at:]) }; word(kindAt) == forkEvent {
 			if id := word(newProcessAt); id == word(newThreadAt) {
 				t.exits.births[id%maxBirths] = birth{id, word(forkerAt)}
@@ -184,10 +194,7 @@ func (t *Table) hearExits() {
 		if _, err := binary.Decode(buffer[:size], binary.NativeEndian, &m); err != nil || m.Event != exitEvent {
 			continue
 		}
-		if !t.exits.works && !t.forgets {
-			_ = subscribe(t.exits.socket, onlyFailures) // Otherwise it hears more than it needs.
-		}
-		if t.exits.works = true; m.Status != 0 && m.Thread == m.Process {
+		if m.Status != 0 && m.Thread == m.Process {
 			t.noteFailure(m)
 		}
 		// A thread that leaves by itself has the status zero, whatever becomes of its process.

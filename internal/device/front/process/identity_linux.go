@@ -83,7 +83,7 @@ func (w *watch) named(status finished.Status) finished.Status {
 	status.FailedStep = w.step != nil && status.State != finished.Running && w.step.status().IsFailure()
 	status.BrokenStep = status.State != finished.Running && slices.ContainsFunc(w.stepFeeders, func(step *watch) bool { return step.status().WasStruck() })
 	status.ExcusedStep = status.State != finished.Running && w.hasStumbled()
-	status.MissedSteps = w.feeds != "" && w.command.RunsSteps() && !w.table.exits.works && (w.table.forgets || w.hasRunSteps)
+	status.MissedSteps = w.feeds != "" && w.command.RunsSteps() && !w.table.hearsAll() && (w.table.forgets || w.hasRunSteps)
 	return status
 }
 

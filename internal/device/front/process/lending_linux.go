@@ -2,7 +2,6 @@ package process
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
 	"net"
 	"os"
@@ -12,7 +11,7 @@ import (
 )
 
 // Some kernels open the process connector only to root. The package's service then opens one for each client, and passes
-// the socket itself: a relay's news would come after the shell's next step. It tells what Linux 6.6 tells every user.
+// the socket itself: a relay's news would come after the shell's next step. It tells a user only of their own processes.
 
 const (
 	// LenderVariable names another socket than the package's.
@@ -23,10 +22,16 @@ const (
 
 // LendConnector sends a new connector through a connection.
 func LendConnector(connection int) error {
-	if hidesProcesses() {
-		return errors.New("this machine hides other users' processes, so their ends are not told either")
+	peer, err := unix.GetsockoptUcred(connection, unix.SOL_SOCKET, unix.SO_PEERCRED)
+	if err != nil {
+		return fmt.Errorf("learn whose the client is: %w", err)
 	}
-	socket, err := openConnector()
+	filter, err := loadFilter(forksAndExitsOf(peer.Uid))
+	if err != nil {
+		return fmt.Errorf("this kernel cannot keep other users' processes from a client, so nothing is lent: %w", err)
+	}
+	defer unix.Close(filter)
+	socket, err := openConnector(func(socket int) error { return unix.SetsockoptInt(socket, unix.SOL_SOCKET, unix.SO_ATTACH_BPF, filter) })
 	if err != nil {
 		return fmt.Errorf("open the process connector: %w", err)
 	}

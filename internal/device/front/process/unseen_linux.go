@@ -132,7 +132,7 @@ func (p presumed) Status() finished.Status {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.hearExits()
-	worst := finished.Status{State: finished.Unknown, Missed: p.isSure && (!t.exits.works || t.exits.deafAt >= p.started)}
+	worst := finished.Status{State: finished.Unknown, Missed: p.isSure && (!t.hearsAll() || t.exits.deafAt >= p.started)}
 	for _, f := range slices.Backward(t.exits.failures) {
 		if f.at+uint64(headStart/tick) < p.started {
 			break
@@ -148,7 +148,7 @@ func (p presumed) Status() finished.Status {
 		if status.Forked = false; status.Stumbled() && isWorse(status, worst) { // It may have been seen only before it became its command.
 			worst = status
 		}
-		worst.ExcusedStep, worst.Missed = worst.ExcusedStep || status.ExcusedStep, worst.Missed || status.Missed && t.forgets && !t.exits.works
+		worst.ExcusedStep, worst.Missed = worst.ExcusedStep || status.ExcusedStep, worst.Missed || status.Missed && t.forgets && !t.hearsAll()
 	}
 	worst.MissedSteps, worst.LostProducer = missedSteps, p.isSure
 	return worst

@@ -22,7 +22,7 @@ const (
 // keepVigil runs with the table locked.
 func (w *watch) keepVigil() {
 	t := w.table
-	if !t.forgets || t.exits.works || w.pidfd < 0 || w.hasVigil || t.vigils == maxVigils {
+	if !t.forgets || t.hearsAll() || w.pidfd < 0 || w.hasVigil || t.vigils == maxVigils {
 		return
 	}
 	stat, err := t.openFile(fmt.Sprintf("/proc/%d/stat", w.id))
