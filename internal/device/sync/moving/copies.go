@@ -82,9 +82,21 @@ func (m Moves) Open(e tree.File, run uint64) {
 func (m Moves) readsIn(f *tree.Folder) *reads {
 	all := &m.Core.State(f).reads
 	for _, r := range m.Ring.take(f.Id) {
-		all.note(r)
+		if r.file == noFile {
+			all.take(r.version, r.name, r.run)
+		} else {
+			all.note(r)
+		}
 	}
 	return all
+}
+
+func (m Moves) takeReads(f *tree.Folder, saved version, name, run uint64) []read {
+	taken := m.readsIn(f).take(saved, name, run)
+	if len(taken) > 0 {
+		m.Ring.add(f.Id, read{saved, noFile, name, run, m.Tick()})
+	}
+	return taken
 }
 
 func (m Moves) versionOf(e tree.File) version {
@@ -140,7 +152,7 @@ func (m Moves) tieToReads(e tree.File, run uint64) {
 		if f == e.Folder {
 			continue
 		}
-		for _, read := range m.readsIn(f).take(saved, xxh3.Hash(e.Place.Name), run) {
+		for _, read := range m.takeReads(f, saved, xxh3.Hash(e.Place.Name), run) {
 			if saved.Sum == 0 && read.name != xxh3.Hash(e.Place.Name) && m.IsOpenToOthers(e.Key, read.run) {
 				continue // Only its size speaks for it, and that of a growing file passes through all.
 			}

@@ -20,6 +20,8 @@ const (
 	ringName   = "reads"
 	frameBytes = 9 * 8
 	ringFrames = 1 << 16
+	// noFile is in the frame of a save that has taken earlier reads.
+	noFile = 0
 )
 
 // Ring keeps the latest reads across a restart of the client, which may come in the middle of a move. The zero value keeps none.

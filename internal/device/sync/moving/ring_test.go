@@ -1,0 +1,39 @@
+package moving
+
+import (
+	"os"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"vouch/internal/sim/faultdisk"
+)
+
+func TestARingKeepsTheLatestReadsThroughRestarts(t *testing.T) {
+	home, now := faultdisk.Memory(), int64(0)
+	for _, count := range []int{ringFrames - 1, 3, 5} {
+		ring := OpenRing(home, now)
+		for range count {
+			now++
+			ring.add(7, read{file: uint64(now), atNs: now})
+		}
+		ring.Close()
+	}
+	ring := OpenRing(home, now)
+	reads := ring.take(7)
+	require.Len(t, reads, ringFrames)
+	require.Equal(t, []uint64{8, uint64(now)}, []uint64{reads[0].file, reads[ringFrames-1].file})
+	require.Empty(t, ring.take(7))
+	late := OpenRing(home, now+memory)
+	require.Empty(t, late.take(7))
+}
+
+func FuzzARingTakesNoDamagedFrame(f *testing.F) {
+	f.Add(make([]byte, frameBytes+1))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		home := faultdisk.Memory()
+		file, _ := home.OpenFile(ringName, os.O_RDWR|os.O_CREATE, 0o600)
+		_, _ = file.WriteAt(data, 0)
+		require.Empty(t, OpenRing(home, 0).earlier)
+	})
+}
