@@ -11,11 +11,12 @@ func SawOwn(h Host, o Op) bool {
 	k, place := o.Key(), o.Op.Place
 	for range wire.MaxDepth + 1 {
 		e := h.Get(k)
-		if e.IsRoot() {
+		switch {
+		case e.IsRoot():
 			return true
-		} else if e.Entry == nil || !e.Alive() || e.Remote.Seq > o.Op.SavedAfter || h.HasOp(k, isMove) {
+		case e.Entry == nil || !e.Alive() || e.Remote.Seq > o.Op.SavedAfter || h.HasOp(k, isMove):
 			return false
-		} else if k != o.Key() {
+		case k != o.Key():
 			place = e.Whereabouts()
 		}
 		if !place.EqualVT(e.Remote.Place) {
