@@ -1,6 +1,9 @@
 package gather
 
-import "sync"
+import (
+	"errors"
+	"sync"
+)
 
 // Rounds lets many callers share one run of a job, such as an fsync. The zero value is ready.
 // Behind a mutex they would wake one by one, and on a busy machine that takes far longer than the job.
@@ -34,4 +37,11 @@ func (r *Rounds) Do(job func() error) error {
 	r.mu.Unlock()
 	own.err = job()
 	return own.err
+}
+
+// Together overlaps two waits, as for a disk.
+func Together(a, b func() error) error {
+	done := make(chan error, 1)
+	go func() { done <- b() }()
+	return errors.Join(a(), <-done)
 }

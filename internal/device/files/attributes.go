@@ -104,7 +104,7 @@ func (c *Core) changeAttributes(number Node, setsTime bool, change func(*wire.At
 			}
 			e.AttributesUnsent = e.AttributesUnsent || !e.isRoot() && !entry.SameAttributes(old, attributes)
 			e.Saved.Attributes, e.Saved.CtimeNs = attributes, c.now()
-			if setsTime {
+			if c.rounds.NoteNaming(); setsTime {
 				c.takeTime(e, nil)
 			}
 			c.save(e)

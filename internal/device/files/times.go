@@ -45,8 +45,13 @@ func (c *Core) stampInode(e *file) {
 	}
 }
 
-// touch moves both times of a directory whose names have changed.
+// touch moves both times of a directory whose names a program has changed.
 func (c *Core) touch(directory *file) {
+	c.rounds.NoteNaming()
+	c.moveTimes(directory)
+}
+
+func (c *Core) moveTimes(directory *file) {
 	delete(c.timedAt, directory.key)
 	c.stamp(directory)
 	directory.TouchedNs = directory.ChangedNs
@@ -60,7 +65,7 @@ func (c *Core) touchFor(directory *file, cause *wire.Revision) {
 	case cause.GetSeq() != 0 && cause.Seq < c.timedAt[directory.key] && c.byEntry[directory.key] == nil:
 		c.stamp(directory)
 	default:
-		c.touch(directory)
+		c.moveTimes(directory)
 	}
 }
 

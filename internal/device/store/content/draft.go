@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"sync"
+	"sync/atomic"
 	"syscall"
 
 	"vouch/internal/device/store/record"
@@ -17,6 +18,7 @@ type Draft struct {
 	hashing sync.WaitGroup
 	behind  behind
 	unsure  bool // The last sync may not be durable, so the one before still needs its pages.
+	marked  atomic.Bool
 
 	// Under v.mu.
 	ended     bool
@@ -219,6 +221,7 @@ func (d *Draft) lockAndChange(ctx context.Context, edit func(context.Context) er
 		}
 		d.unsure = false
 	}
+	d.marked.Store(false)
 	err := edit(ctx)
 	d.scattered = d.scattered || err != nil
 	return err

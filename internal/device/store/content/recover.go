@@ -76,6 +76,11 @@ func (r *recovery) run() error {
 	if !r.cfg.BodiesMissing {
 		_ = r.Redo() // They stay readable if this fails, and it is tried again.
 	}
+	for _, found := range r.reported {
+		if found.Draft != nil && !found.Broken && found.Draft.v.state.Syncing && !found.Draft.v.state.Clean {
+			_ = found.Draft.Sync() // So that no write can spoil what may have been answered as synced.
+		}
+	}
 	r.storeSpooled()
 	return nil
 }
@@ -128,7 +133,7 @@ func (r *recovery) restore(replayed *record.Replayed) error {
 		found.Version = v
 	default:
 		found.Draft, found.Broken, found.rotten = d, broken, replayed.Rotten
-		found.Synced, found.Marked = state.Synced != nil, state.Marked && state.Clean && !broken
+		found.Synced, found.Marked = state.Synced != nil || state.Syncing, state.Marked && state.Clean && !broken
 	}
 	r.reported = append(r.reported, found)
 	return nil

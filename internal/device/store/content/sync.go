@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"vouch/internal/device/store/record"
+	"vouch/internal/gather"
 )
 
 // maxSeparateSyncs is where one sync of the whole disk becomes cheaper than one for each file.
@@ -19,6 +20,9 @@ func (d *Draft) Sync() error { return d.sync(false) }
 
 // Mark syncs the draft and durably marks it as a finished save. The next change removes the mark.
 func (d *Draft) Mark() error { return d.sync(true) }
+
+// IsMarked reports whether a crash would leave the draft, as it stands, a finished save.
+func (d *Draft) IsMarked() bool { return d.marked.Load() }
 
 func (d *Draft) sync(mark bool) error {
 	if err := d.Stored(); err != nil {
@@ -34,15 +38,13 @@ func (d *Draft) sync(mark bool) error {
 	if d.ended {
 		return ErrEnded
 	}
-	if v.base != nil {
-		if err := s.syncData(s.unsynced(v.base)); err != nil {
-			return err
-		}
-	}
 	v.syncMu.Lock()
 	defer v.syncMu.Unlock()
+	if v.state.Synced == nil && !mark {
+		return v.syncFirst()
+	}
 	// The bytes go first: once the entry is durable, the previous sync is no longer protected.
-	if err := v.syncSides(false, nil); err != nil {
+	if err := v.syncBytes(); err != nil {
 		return err
 	}
 	if !v.state.Clean || mark && !v.state.Marked {
@@ -52,7 +54,27 @@ func (d *Draft) sync(mark bool) error {
 	}
 	err := s.journal.Sync()
 	d.unsure = err != nil
+	d.marked.Store(v.state.Marked && err == nil)
 	return err
+}
+
+// syncFirst waits for the disk only once. There is no previous sync to protect, and recovery verifies the bytes until an entry says that they are synced.
+func (v *Version) syncFirst() error {
+	if err := v.log(&record.Entry{Syncing: true}); err != nil {
+		return err
+	}
+	if err := gather.Together(v.syncBytes, v.store.journal.Sync); err != nil {
+		return err
+	}
+	return v.log(&record.Entry{Sync: true, Syncing: true})
+}
+
+// syncBytes makes all that a draft reads as durable.
+func (v *Version) syncBytes() error {
+	if v.base == nil {
+		return v.syncSides(false, nil)
+	}
+	return gather.Together(func() error { return v.syncSides(false, nil) }, func() error { return v.store.syncData(v.store.unsynced(v.base)) })
 }
 
 // Sync makes versions and their names durable, with a few fsyncs however many they are.

@@ -155,43 +155,31 @@ func readImage(r *frameReader) (*image, error) {
 	im.tableBytes = r.offset
 	for {
 		im.goodBytes, im.whole = r.offset, r.offset == r.size
-		change, ok := r.next(changeFrame, int64(im.stamp.lineage))
-		if !ok || order.Uint64(change) != im.stamp.position+1 {
+		pairs, ok := r.nextChange(im.stamp.lineage, im.stamp.position+1)
+		if !ok {
 			return im, nil
 		}
-		im.stamp.position++
-		for pairs := change[8:]; len(pairs) > 0; {
-			key, value, size := readPair(pairs)
-			if len(value) == 0 {
-				im.table.set(key, nil)
-			} else {
-				im.table.set(key, pairs[:size])
-			}
-			pairs = pairs[size:]
+		im.apply(pairs)
+	}
+}
+
+// nextChange returns the pairs of the next frame, if that is the given change.
+func (r *frameReader) nextChange(lineage, position uint64) ([]byte, bool) {
+	change, ok := r.next(changeFrame, int64(lineage))
+	if !ok || order.Uint64(change) != position {
+		return nil, false
+	}
+	return change[8:], true
+}
+
+func (im *image) apply(pairs []byte) {
+	for im.stamp.position++; len(pairs) > 0; {
+		key, value, size := readPair(pairs)
+		if len(value) == 0 {
+			im.table.set(key, nil)
+		} else {
+			im.table.set(key, pairs[:size])
 		}
+		pairs = pairs[size:]
 	}
-}
-
-// The witness is one header frame that holds the last stamp known to be durable.
-// A testimony has no run, and nor does the witness of an earlier version.
-//
-//	version:4 lineage:8 position:8 run:8
-func encodeWitness(at stamp) []byte {
-	payload := order.AppendUint32(nil, formatVersion)
-	payload = order.AppendUint64(order.AppendUint64(payload, at.lineage), at.position)
-	if at.run != 0 {
-		payload = order.AppendUint64(payload, at.run)
-	}
-	return appendFrame(nil, headerFrame, 0, payload)
-}
-
-// readWitness returns nil unless the witness is sound.
-func readWitness(r *frameReader) (*stamp, error) {
-	payload, ok := r.next(headerFrame, 0)
-	if !ok || len(payload) < 20 {
-		return nil, nil
-	}
-	var fields [24]byte
-	copy(fields[:], payload[4:])
-	return &stamp{order.Uint64(fields[:]), order.Uint64(fields[8:]), order.Uint64(fields[16:])}, nil
 }

@@ -79,6 +79,8 @@ type Index struct {
 	syncs   gather.Rounds
 	spare   *copyFile // Nil when it is in doubt.
 	witness disk.File
+	told    stamp  // The last that the witness was.
+	tails   int64  // How many it has been given.
 	durable uint64 // Zero during a rewrite, and after one that failed.
 
 	testified, flushed atomic.Uint64
@@ -102,10 +104,11 @@ type copyFile struct {
 // unsent saves to quarantine. Damage shows in the condition, and a full disk at Sync.
 func Open(fsys disk.FS, guard sync.Locker, id uint64, told ...Testimony) (*Index, Condition, error) {
 	x := &Index{disk: fsys, guard: guard, run: id, stamp: stamp{lineage: id}}
-	seen, err := readFrames(fsys, witnessName, readWitness)
+	witness, err := readFrames(fsys, witnessName, readWitness)
 	if err != nil {
 		return nil, Absent, err
 	}
+	seen := witness.seen
 	x.preceded = seen != nil
 	current := func(im *image) bool {
 		return !slices.ContainsFunc(told, func(t Testimony) bool { return t.isAheadOf(im.stamp) }) && (seen == nil || im.follows(*seen))
@@ -127,13 +130,17 @@ func Open(fsys disk.FS, guard sync.Locker, id uint64, told ...Testimony) (*Index
 	if best == nil {
 		return x, Absent, nil
 	}
+	isCurrent := current(best)
+	if isCurrent {
+		witness.extend(best)
+	}
 	x.table, x.stamp = best.table, best.stamp
 	x.stamp.run = x.table.lastRun()
-	if !current(best) {
+	if !isCurrent {
 		x.stamp.lineage = id
 		return x, Stale, nil
 	}
-	if appendable && !best.isOld {
+	if appendable && best.whole && !best.isOld {
 		x.main, x.spare = x.reopen(mainName, best), x.reopen(spareName, best)
 	}
 	return x, Sound, nil

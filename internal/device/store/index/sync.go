@@ -12,6 +12,17 @@ import (
 // Sync makes every committed change durable. Concurrent calls share one fsync.
 func (x *Index) Sync() error { return x.syncs.Do(x.syncIfChanged) }
 
+// Position is that which the change in hand will have. It needs the guard held.
+func (x *Index) Position() uint64 { return x.stamp.position + 1 }
+
+// SyncUpTo is Sync for a caller that needs no change past a position.
+func (x *Index) SyncUpTo(position uint64) error {
+	if x.testified.Load() >= max(position, 1) && !x.failing.Load() {
+		return nil
+	}
+	return x.Sync()
+}
+
 func (x *Index) syncIfChanged() error {
 	x.mu.Lock()
 	wanted := x.stamp.position
@@ -120,31 +131,21 @@ func (x *Index) sync() error {
 	main := x.main
 	usable := x.usable(busyLogBytes)
 	x.writeMu.Unlock()
-	// After a failed fsync the pages may be gone although they read back, so
-	// only a new file will do.
-	if !usable || main.Sync() != nil {
+	if !usable {
 		return x.rewrite()
 	}
-	if x.spare.append(slices.Concat(frames...)) != nil {
+	changes, stored := slices.Concat(frames...), make(chan bool, 1)
+	go func() { stored <- x.storeTail(changes) }()
+	err := main.Sync()
+	hasTail := <-stored
+	if err != nil { // The pages may be gone although they read back, so only a new file will do.
+		return x.rewrite()
+	}
+	if x.spare.append(changes) != nil {
 		x.replaceSpare(nil)
 	}
-	x.testify(flushed)
+	x.testify(flushed, hasTail)
 	return nil
-}
-
-// testify runs after the fsync, so the witness is never ahead of a sound index.
-func (x *Index) testify(at stamp) {
-	x.durable = at.position
-	x.testified.Store(at.position)
-	if x.witness == nil {
-		x.witness, _ = x.disk.OpenFile(witnessName, os.O_WRONLY|os.O_CREATE, 0o600)
-		_ = x.disk.SyncDir(".")
-	}
-	if x.witness != nil {
-		_, _ = x.witness.WriteAt(encodeWitness(at), 0)
-		// Otherwise, after a power cut, rot in the last changes would pass for a torn tail.
-		_ = x.witness.Sync()
-	}
 }
 
 func (x *Index) rewrite() (err error) {
@@ -182,7 +183,8 @@ func (x *Index) rewrite() (err error) {
 	if err != nil {
 		return fmt.Errorf("write the index: %w", err)
 	}
-	x.testify(at)
+	x.testify(at, false)
+	x.dropTails()
 	if spare, err := x.writeCopy(spareName, at, pages); err == nil {
 		x.replaceSpare(spare)
 		if x.disk.Rename(spareName+newSuffix, spareName) != nil || x.disk.SyncDir(directory) != nil {

@@ -1,10 +1,6 @@
 package index
 
-import (
-	"bufio"
-	"bytes"
-	"encoding/base64"
-)
+import "encoding/base64"
 
 // Testimony is a copy of the witness, as short text, for a caller to keep
 // where a backup of the index is unlikely to reach. Any other text says nothing.
@@ -26,6 +22,6 @@ func (x *Index) testimonyOf(position uint64) Testimony {
 // isAheadOf says nothing of another lineage, since the caller's copy may be the older.
 func (t Testimony) isAheadOf(at stamp) bool {
 	frame, _ := base64.RawURLEncoding.DecodeString(string(t))
-	told, _ := readWitness(&frameReader{in: bufio.NewReader(bytes.NewReader(frame)), size: int64(len(frame))})
+	told := readStamp(framesIn(frame))
 	return told != nil && told.lineage == at.lineage && told.position > at.position
 }

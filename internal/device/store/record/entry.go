@@ -85,9 +85,9 @@ func Replay(data []byte) (_ []*Replayed, lastOrder uint64, err error) {
 		case entry.Seq == draft.Seq+1:
 			draft.fold(entry)
 		default:
-			// Nothing follows a draft's sync until the journal is durable.
+			// Nothing follows a draft's sync, or the beginning of its first, until the journal is durable.
 			draft.Rotten = draft.Rotten || draft.syncAfterGap
-			draft.syncAfterGap = entry.Sync && draft.Sealed == nil
+			draft.syncAfterGap = entry.Sync != entry.Syncing && draft.Sealed == nil
 			draft.Retired = draft.Retired || entry.Retire
 			draft.Forked = draft.Forked || entry.Fork
 		}
@@ -106,7 +106,7 @@ func (d *Draft) fold(entry *Entry) {
 		others := d.GetCurrentSum() ^ d.Current.SumOf(first, last)
 		d.Current.change(entry.Change, d.Synced)
 		d.CurrentSum = new(others ^ d.Current.SumOf(first, last))
-		d.Clean = false
+		d.Clean, d.Syncing = false, false
 	}
 	if entry.Label != nil {
 		d.relabel(entry.Label)
@@ -120,6 +120,7 @@ func (d *Draft) fold(entry *Entry) {
 	if entry.Sync && !d.Clean {
 		d.Synced, d.Clean, d.Marked = d.Current.share(), true, false
 	}
+	raise(&d.Syncing, entry.Syncing)
 	raise(&d.Marked, entry.Mark)
 	if entry.Apply && d.Forked {
 		d.Forked = false // It has a body of its own now.

@@ -252,6 +252,7 @@ type Draft struct {
 	Retired       bool                   `protobuf:"varint,17,opt,name=retired,proto3" json:"retired,omitempty"`
 	Former        []*Label               `protobuf:"bytes,18,rep,name=former,proto3" json:"former,omitempty"`                                   // Its earlier labels, under any of which it may have been sent.
 	CurrentSum    *uint32                `protobuf:"fixed32,19,opt,name=current_sum,json=currentSum,proto3,oneof" json:"current_sum,omitempty"` // Kept up with each change, so that a flip in memory shows even after a rewrite.
+	Syncing       bool                   `protobuf:"varint,20,opt,name=syncing,proto3" json:"syncing,omitempty"`                                // A first sync of current has begun, and may have been answered.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -419,6 +420,13 @@ func (x *Draft) GetCurrentSum() uint32 {
 	return 0
 }
 
+func (x *Draft) GetSyncing() bool {
+	if x != nil {
+		return x.Syncing
+	}
+	return false
+}
+
 // Change sets the size, then `holes` pages to zero and the next ones to `pages`.
 type Change struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -503,7 +511,8 @@ type Entry struct {
 	Apply         bool                   `protobuf:"varint,10,opt,name=apply,proto3" json:"apply,omitempty"`
 	Settle        bool                   `protobuf:"varint,11,opt,name=settle,proto3" json:"settle,omitempty"`
 	Retire        bool                   `protobuf:"varint,12,opt,name=retire,proto3" json:"retire,omitempty"`
-	Base          *Frozen                `protobuf:"bytes,13,opt,name=base,proto3" json:"base,omitempty"` // The same base, once all its hashes are known.
+	Base          *Frozen                `protobuf:"bytes,13,opt,name=base,proto3" json:"base,omitempty"`        // The same base, once all its hashes are known.
+	Syncing       bool                   `protobuf:"varint,14,opt,name=syncing,proto3" json:"syncing,omitempty"` // Alone, it begins a first sync. With sync it ends that, and need not be durable.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -629,6 +638,13 @@ func (x *Entry) GetBase() *Frozen {
 	return nil
 }
 
+func (x *Entry) GetSyncing() bool {
+	if x != nil {
+		return x.Syncing
+	}
+	return false
+}
+
 var File_record_proto protoreflect.FileDescriptor
 
 const file_record_proto_rawDesc = "" +
@@ -651,7 +667,7 @@ const file_record_proto_rawDesc = "" +
 	"\x04size\x18\x02 \x01(\x04R\x04size\x12\x16\n" +
 	"\x06hashes\x18\x03 \x01(\fR\x06hashes\x12\x12\n" +
 	"\x04sums\x18\x04 \x01(\fR\x04sums\x12\x18\n" +
-	"\apartial\x18\x05 \x01(\bR\apartial\"\xec\x04\n" +
+	"\apartial\x18\x05 \x01(\bR\apartial\"\x86\x05\n" +
 	"\x05Draft\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x14\n" +
 	"\x05order\x18\x02 \x01(\x04R\x05order\x12\x10\n" +
@@ -674,13 +690,14 @@ const file_record_proto_rawDesc = "" +
 	"\aretired\x18\x11 \x01(\bR\aretired\x12+\n" +
 	"\x06former\x18\x12 \x03(\v2\x13.vouch.record.LabelR\x06former\x12$\n" +
 	"\vcurrent_sum\x18\x13 \x01(\aH\x00R\n" +
-	"currentSum\x88\x01\x01B\x0e\n" +
+	"currentSum\x88\x01\x01\x12\x18\n" +
+	"\asyncing\x18\x14 \x01(\bR\asyncingB\x0e\n" +
 	"\f_current_sum\"`\n" +
 	"\x06Change\x12\x12\n" +
 	"\x04size\x18\x01 \x01(\x03R\x04size\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\x03R\x06offset\x12\x14\n" +
 	"\x05holes\x18\x03 \x01(\x03R\x05holes\x12\x14\n" +
-	"\x05pages\x18\x04 \x01(\fR\x05pages\"\x87\x03\n" +
+	"\x05pages\x18\x04 \x01(\fR\x05pages\"\xa1\x03\n" +
 	"\x05Entry\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x10\n" +
 	"\x03seq\x18\x02 \x01(\x04R\x03seq\x12)\n" +
@@ -695,7 +712,8 @@ const file_record_proto_rawDesc = "" +
 	" \x01(\bR\x05apply\x12\x16\n" +
 	"\x06settle\x18\v \x01(\bR\x06settle\x12\x16\n" +
 	"\x06retire\x18\f \x01(\bR\x06retire\x12(\n" +
-	"\x04base\x18\r \x01(\v2\x14.vouch.record.FrozenR\x04baseB$Z\"vouch/internal/device/store/recordb\x06proto3"
+	"\x04base\x18\r \x01(\v2\x14.vouch.record.FrozenR\x04base\x12\x18\n" +
+	"\asyncing\x18\x0e \x01(\bR\asyncingB$Z\"vouch/internal/device/store/recordb\x06proto3"
 
 var (
 	file_record_proto_rawDescOnce sync.Once

@@ -122,6 +122,7 @@ func (m *Draft) CloneVT() *Draft {
 	r.Applied = m.Applied
 	r.Settled = m.Settled
 	r.Retired = m.Retired
+	r.Syncing = m.Syncing
 	if rhs := m.Former; rhs != nil {
 		tmpContainer := make([]*Label, len(rhs))
 		for k, v := range rhs {
@@ -186,6 +187,7 @@ func (m *Entry) CloneVT() *Entry {
 	r.Settle = m.Settle
 	r.Retire = m.Retire
 	r.Base = m.Base.CloneVT()
+	r.Syncing = m.Syncing
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -367,6 +369,9 @@ func (this *Draft) EqualVT(that *Draft) bool {
 	if p, q := this.CurrentSum, that.CurrentSum; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
 		return false
 	}
+	if this.Syncing != that.Syncing {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -448,6 +453,9 @@ func (this *Entry) EqualVT(that *Entry) bool {
 		return false
 	}
 	if !this.Base.EqualVT(that.Base) {
+		return false
+	}
+	if this.Syncing != that.Syncing {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -674,6 +682,18 @@ func (m *Draft) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Syncing {
+		i--
+		if m.Syncing {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa0
 	}
 	if m.CurrentSum != nil {
 		i -= 4
@@ -940,6 +960,16 @@ func (m *Entry) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Syncing {
+		i--
+		if m.Syncing {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x70
 	}
 	if m.Base != nil {
 		size, err := m.Base.MarshalToSizedBufferVT(dAtA[:i])
@@ -1211,6 +1241,9 @@ func (m *Draft) SizeVT() (n int) {
 	if m.CurrentSum != nil {
 		n += 6
 	}
+	if m.Syncing {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1287,6 +1320,9 @@ func (m *Entry) SizeVT() (n int) {
 	if m.Base != nil {
 		l = m.Base.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Syncing {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2259,6 +2295,26 @@ func (m *Draft) UnmarshalVT(dAtA []byte) error {
 			v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
 			iNdEx += 4
 			m.CurrentSum = &v
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Syncing", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Syncing = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2781,6 +2837,26 @@ func (m *Entry) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Syncing", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Syncing = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

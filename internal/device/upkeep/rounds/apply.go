@@ -8,6 +8,7 @@ import (
 	"vouch/internal/device/store/content"
 	"vouch/internal/device/tree"
 	"vouch/internal/device/upkeep/mirror"
+	"vouch/internal/gather"
 )
 
 func (r *Rounds) apply() error {
@@ -27,7 +28,7 @@ func (r *Rounds) apply() error {
 		return nil
 	}
 	var syncErr error
-	if err := Together(func() error {
+	if err := gather.Together(func() error {
 		if len(versions) > 0 {
 			syncErr = r.cfg.Store.Sync(versions...)
 		}

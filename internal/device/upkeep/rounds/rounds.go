@@ -107,6 +107,7 @@ type Rounds struct {
 	wellWritten flagfile.Marker
 	running     clock.Mutex       // One round at a time. Taken before the core's lock.
 	reached     []index.Testimony // Guarded by that.
+	namedAt     atomic.Uint64     // The index's position with all that a directory's sync stands for.
 	hasher
 	relinker
 }
@@ -221,11 +222,4 @@ func (r *Rounds) Run(tidying bool) error {
 		_, _ = r.cfg.Store.SyncAll(), r.cfg.Disk.SyncDir(".")
 	}
 	return err
-}
-
-// Together overlaps two waits for the disk.
-func Together(a, b func() error) error {
-	done := make(chan error, 1)
-	go func() { done <- b() }()
-	return errors.Join(a(), <-done)
 }
