@@ -39,9 +39,28 @@ func (r *Rounds) Do(job func() error) error {
 	return own.err
 }
 
-// Together overlaps two waits, as for a disk.
-func Together(a, b func() error) error {
-	done := make(chan error, 1)
-	go func() { done <- b() }()
-	return errors.Join(a(), <-done)
+// DoUnless is Do for a caller whom the run under way may serve too, which isDone then tells.
+func (r *Rounds) DoUnless(isDone func() bool, job func() error) error {
+	r.mu.Lock()
+	running := r.running
+	r.mu.Unlock()
+	if running != nil && !isDone() {
+		<-running.done
+	}
+	if isDone() {
+		return nil
+	}
+	return r.Do(job)
+}
+
+// Together overlaps some waits, as for a disk.
+func Together(first func() error, others ...func() error) error {
+	errs := make([]error, 1+len(others))
+	var group sync.WaitGroup
+	for i, other := range others {
+		group.Go(func() { errs[1+i] = other() })
+	}
+	errs[0] = first()
+	group.Wait()
+	return errors.Join(errs...)
 }

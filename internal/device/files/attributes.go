@@ -10,6 +10,7 @@ import (
 	"vouch/internal/device/rules/entry"
 	"vouch/internal/device/store/content"
 	"vouch/internal/device/tree"
+	"vouch/internal/device/upkeep/rounds"
 	"vouch/internal/disk"
 	"vouch/internal/wire"
 )
@@ -27,7 +28,7 @@ func (c *Core) GetAttr(number Node) (Attr, error) {
 	}
 	attr := c.attrOf(n)
 	if e := c.entryOf(n); n.work == nil && c.awaitsLook(e) {
-		c.makeDurable(maxDurableWait, &c.overdue.ofFiles, e)
+		c.makeDurable(rounds.OnFile, e)
 	}
 	return attr, nil
 }

@@ -50,6 +50,7 @@ func (v view) InDoubt() bool                 { return v.c.inDoubt() }
 func (v view) IsQueued(k tree.Key) bool      { return len(v.c.queued[ownKey(k)]) > 0 }
 func (v view) Context() context.Context      { return v.c.ctx }
 func (v view) LocalContext() context.Context { return withoutFetch(v.c.ctx) }
+func (v view) Unlocked(work func())          { v.c.unlocked(work) }
 func (v view) Spawn(work func())             { v.c.spawn(work) }
 func (v view) Review(work func())            { v.c.review(work) }
 func (v view) Afterwards(work func())        { v.c.afterwards(work) }

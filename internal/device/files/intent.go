@@ -52,7 +52,6 @@ func (c *Core) ExpectRestore(folder uint64, ops []*wire.Op) {
 	inChunks(c, ops, func(op *wire.Op) { c.intent.ExpectRestore(folder, op) })
 }
 
-func (v forIntent) Unlocked(work func())             { v.c.unlocked(work) }
 func (v forIntent) EndOfCopy(k tree.Key) []byte      { return v.c.endOfCopy(v.file(k)) }
 func (v forIntent) HasShownFallback(k tree.Key) bool { return v.c.hasShownFallback(v.file(k)) }
 func (v forIntent) UndoDeletion(k tree.Key)          { v.c.undoDeletion(ownKey(k)) }

@@ -9,14 +9,16 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"io/fs"
 	"strconv"
 	"strings"
-	"sync"
+	"sync/atomic"
 	"syscall"
 
 	"vouch/internal/device/store/index"
 	"vouch/internal/device/store/sectors"
 	"vouch/internal/disk"
+	"vouch/internal/gather"
 )
 
 // Name is the link's, in the state directory.
@@ -44,9 +46,10 @@ func (p Position) Order() uint64 {
 type Anchor struct {
 	Found Position // By Open.
 
-	disk     disk.FS
-	mu       sync.Mutex
-	position Position
+	disk      disk.FS
+	mayCreate atomic.Bool
+	moves     gather.Rounds // Guards position.
+	position  Position
 }
 
 // Open fails only if the disk cannot be read for now.
@@ -67,16 +70,27 @@ func Open(fsys disk.FS) (*Anchor, error) {
 
 // Advance moves the link to what reached returns. It may fail: a start without one merely looks at every stored file.
 func (a *Anchor) Advance(mayCreate bool, reached func() (index.Testimony, uint64)) {
-	const next = Name + ".new"
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	testimony, order := reached()
-	target := Position(fmt.Sprintf("%s.%d", cmp.Or(testimony, a.position.Testimony(), noTestimony), max(order, a.position.Order())))
-	if target == a.position || a.position == "" && !mayCreate {
-		return
+	if mayCreate {
+		a.mayCreate.Store(true)
 	}
-	_ = a.disk.Remove(next)
-	if a.disk.Symlink(string(target), next) == nil && a.disk.Rename(next, Name) == nil {
+	_ = a.moves.Do(func() error { return a.moveTo(reached()) })
+}
+
+func (a *Anchor) moveTo(testimony index.Testimony, order uint64) error {
+	const next = Name + ".new"
+	target := Position(fmt.Sprintf("%s.%d", cmp.Or(testimony, a.position.Testimony(), noTestimony), max(order, a.position.Order())))
+	if target == a.position || a.position == "" && !a.mayCreate.Load() {
+		return nil
+	}
+	err := a.disk.Symlink(string(target), next)
+	if errors.Is(err, fs.ErrExist) && a.disk.Remove(next) == nil {
+		err = a.disk.Symlink(string(target), next)
+	}
+	if err == nil {
+		err = a.disk.Rename(next, Name)
+	}
+	if err == nil {
 		a.position = target
 	}
+	return err
 }

@@ -23,6 +23,7 @@ type body struct {
 	file    *lazyFile
 	partial atomic.Bool
 	doomed  atomic.Bool
+	number  atomic.Uint64 // Among bodyNames, or zero if this run did not make it so.
 	// evictions changes under mu. A check that it changes beneath has not seen the file whole.
 	evictions atomic.Uint64
 	present   sync.Map // A found for each block that has been hashed or written.

@@ -3,7 +3,6 @@ package content
 import (
 	"context"
 	"fmt"
-	"os"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -103,7 +102,7 @@ func (s *Store) beginWhole(state *record.Draft) (*Draft, error) {
 	}
 	d := &Draft{v: s.layeredVersion(state, nil).Retain()}
 	d.v.written[0] = true
-	if _, err := d.v.body.file.open(os.O_CREATE | os.O_EXCL); err != nil {
+	if err := s.makeBody(d.v.body); err != nil {
 		d.Discard()
 		return nil, err
 	}

@@ -1,9 +1,6 @@
 package content
 
-import (
-	"os"
-	"time"
-)
+import "time"
 
 const (
 	// A burst is this many new files, each within burstGap of the last.
@@ -79,7 +76,7 @@ func (s *Store) addSpare() bool {
 	s.mu.Lock()
 	b := s.body(id)
 	s.mu.Unlock()
-	if _, err := b.file.open(os.O_CREATE | os.O_EXCL); err != nil {
+	if err := s.makeBody(b); err != nil {
 		s.dropSpare(id)
 		return false
 	}

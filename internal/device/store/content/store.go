@@ -40,6 +40,7 @@ type Store struct {
 	cancel     context.CancelFunc
 	background sync.WaitGroup
 
+	names     bodyNames
 	syncAllMu sync.Mutex
 	failures  atomic.Uint64 // Failed syncs of the whole disk. Each may have dropped any unsynced page.
 

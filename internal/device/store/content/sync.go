@@ -72,9 +72,9 @@ func (v *Version) syncFirst() error {
 // syncBytes makes all that a draft reads as durable.
 func (v *Version) syncBytes() error {
 	if v.base == nil {
-		return v.syncSides(false, nil)
+		return v.syncSides(false)
 	}
-	return gather.Together(func() error { return v.syncSides(false, nil) }, func() error { return v.store.syncData(v.store.unsynced(v.base)) })
+	return gather.Together(func() error { return v.syncSides(false) }, func() error { return v.store.syncData(v.store.unsynced(v.base)) })
 }
 
 // Sync makes versions and their names durable, with a few fsyncs however many they are.
@@ -128,7 +128,6 @@ func (s *Store) syncData(versions []*Version) error {
 		return s.syncTogether(versions)
 	}
 	var group errgroup.Group
-	syncBodies := once(func() error { return s.cfg.Disk.SyncDir(bodiesDir) }) // A sealed version's body was made before now.
 	for _, v := range versions {
 		group.Go(func() error {
 			v.syncMu.Lock()
@@ -136,7 +135,7 @@ func (s *Store) syncData(versions []*Version) error {
 			if v.durable.Load() {
 				return nil
 			}
-			if err := v.syncSides(true, syncBodies); err != nil {
+			if err := v.syncSides(true); err != nil {
 				return err
 			}
 			return v.becomeDurable()
@@ -196,8 +195,7 @@ func (v *Version) becomeDurable() error {
 	return nil
 }
 
-// syncSides may be given a sync of the bodies' directory that others share.
-func (v *Version) syncSides(sealed bool, syncBodies func() error) error {
+func (v *Version) syncSides(sealed bool) error {
 	if v.written == [2]bool{} {
 		return nil
 	}
@@ -209,8 +207,8 @@ func (v *Version) syncSides(sealed bool, syncBodies func() error) error {
 		if v.written[i] {
 			group.Go(side.sync)
 		}
-		if isNew := v.written[i] && !v.named[i]; isNew && syncBodies != nil && path.Dir(side.name) == bodiesDir {
-			group.Go(syncBodies)
+		if isNew := v.written[i] && !v.named[i]; isNew && i == 0 && !v.state.Overlay {
+			group.Go(func() error { return v.store.syncName(v.body) })
 		} else if isNew {
 			group.Go(func() error { return side.disk.SyncDir(path.Dir(side.name)) })
 		}

@@ -17,10 +17,7 @@ func (x *Index) Position() uint64 { return x.stamp.position + 1 }
 
 // SyncUpTo is Sync for a caller that needs no change past a position.
 func (x *Index) SyncUpTo(position uint64) error {
-	if x.testified.Load() >= max(position, 1) && !x.failing.Load() {
-		return nil
-	}
-	return x.Sync()
+	return x.syncs.DoUnless(func() bool { return x.testified.Load() >= max(position, 1) && !x.failing.Load() }, x.syncIfChanged)
 }
 
 func (x *Index) syncIfChanged() error {

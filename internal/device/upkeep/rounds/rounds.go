@@ -69,6 +69,8 @@ type Core interface {
 	WantUploads()
 	// FreeMaps returns the memory that a burst has left.
 	FreeMaps()
+	// Unlocked ends the transaction, runs work, and begins another.
+	Unlocked(work func())
 
 	// The core is not locked for these.
 
@@ -100,6 +102,7 @@ type Rounds struct {
 	unapplied  []*Tracked
 	backlog    atomic.Int64          // Those, and the ones that a round is applying. A round that fails forgets them.
 	readAt     time.Time             // When a reader last waited for a sync.
+	overdue    [calls]int            // Syncs that their calls have stopped waiting for.
 	spent      map[*Tracked]struct{} // Perhaps no longer needed.
 	failure    error
 	hasApplied bool // The last round had versions.

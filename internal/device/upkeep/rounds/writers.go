@@ -1,6 +1,9 @@
 package rounds
 
-import "vouch/internal/device/store/content"
+import (
+	"vouch/internal/device/store/content"
+	"vouch/internal/gather"
+)
 
 // A program's sync of a directory need not wait for the rest of the index, which a busy device changes all the time.
 
@@ -16,3 +19,11 @@ func (r *Rounds) NoteFinished(draft *content.Draft, wasUnmarked bool) {
 
 // SyncNames makes all those durable. The core is not locked.
 func (r *Rounds) SyncNames() error { return r.cfg.Index.SyncUpTo(r.namedAt.Load()) }
+
+// Mark durably makes a synced draft a finished save. The core is not locked.
+func (r *Rounds) Mark(draft *content.Draft) error {
+	return gather.Together(draft.Mark, r.cfg.Index.Sync, func() error {
+		r.AdvanceAnchor(false) // As far as the draft's sync will do: a journal with that has all the bytes.
+		return nil
+	})
+}
