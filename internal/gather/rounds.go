@@ -13,21 +13,35 @@ type Rounds struct {
 }
 
 type round struct {
-	done chan struct{}
-	err  error
+	done     chan struct{}
+	isJoined bool
+	err      error
 }
 
 // Do returns the outcome of a run that began after the call did. All callers must pass the same job, and runs do not overlap.
-func (r *Rounds) Do(job func() error) error {
+func (r *Rounds) Do(job func() error) error { return r.DoUnless(nil, job) }
+
+// DoUnless is Do for a caller whom an earlier run, or the one under way, may serve too. isDone tells, and must not wait.
+func (r *Rounds) DoUnless(isDone func() bool, job func() error) error {
+	if isDone != nil && isDone() {
+		return nil
+	}
 	r.mu.Lock()
+	before := r.running
 	if joined := r.next; joined != nil {
+		joined.isJoined = true
 		r.mu.Unlock()
+		if isDone != nil {
+			if <-before.done; isDone() {
+				return nil
+			}
+		}
 		<-joined.done
 		return joined.err
 	}
 	own := &round{done: make(chan struct{})}
 	defer close(own.done)
-	if before := r.running; before != nil {
+	if before != nil {
 		r.next = own
 		r.mu.Unlock()
 		<-before.done
@@ -35,22 +49,10 @@ func (r *Rounds) Do(job func() error) error {
 	}
 	r.running, r.next = own, nil
 	r.mu.Unlock()
-	own.err = job()
+	if own.isJoined || isDone == nil || !isDone() {
+		own.err = job()
+	}
 	return own.err
-}
-
-// DoUnless is Do for a caller whom the run under way may serve too, which isDone then tells.
-func (r *Rounds) DoUnless(isDone func() bool, job func() error) error {
-	r.mu.Lock()
-	running := r.running
-	r.mu.Unlock()
-	if running != nil && !isDone() {
-		<-running.done
-	}
-	if isDone() {
-		return nil
-	}
-	return r.Do(job)
 }
 
 // Together overlaps some waits, as for a disk.

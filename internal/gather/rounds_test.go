@@ -3,6 +3,7 @@ package gather
 import (
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -29,5 +30,19 @@ func TestCallersShareTheFirstRunThatBeginsAfterThem(t *testing.T) {
 		}
 		callers.Wait()
 		require.Equal(t, 4, runs)
+	})
+}
+
+func TestACallerWhomTheRunUnderWayServesStartsNoOther(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var rounds Rounds
+		var runs atomic.Int64
+		job := func() error { time.Sleep(time.Second); runs.Add(1); return nil }
+		go func() { assert.NoError(t, rounds.Do(job)) }()
+		synctest.Wait()
+		for _, wanted := range []int64{0, 1, 1, 2} {
+			require.NoError(t, rounds.DoUnless(func() bool { return runs.Load() >= wanted }, job))
+			require.Equal(t, wanted, runs.Load())
+		}
 	})
 }

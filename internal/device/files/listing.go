@@ -18,6 +18,7 @@ func (c *Core) newListing() *listing.Lister {
 	return listing.New(listing.Config{Core: forListing{view{c}}, Space: c.space, Index: c.index, Table: tree.Table(unlistedTable), Device: c.cfg.Device, Remote: remote})
 }
 
+func (v forListing) Unlocked(work func())                  { v.c.unlocked(work) }
 func (v forListing) CanShow(f *tree.Folder) bool           { return v.c.takesArrivals(ownFolder(f)) }
 func (v forListing) SaveFolder(f *tree.Folder)             { v.c.saveFolder(ownFolder(f)) }
 func (v forListing) Take(f *tree.Folder, r *wire.Revision) { v.c.takeRemote(ownFolder(f), r) }

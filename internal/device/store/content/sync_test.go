@@ -1,6 +1,7 @@
 package content
 
 import (
+	"bytes"
 	"syscall"
 	"testing"
 
@@ -89,5 +90,31 @@ func TestACheckFindsRotBesideAnEditWheneverASyncFailed(t *testing.T) {
 		r.cutPower()
 		r.offline = true
 		r.requireReads(want, r.recovered[0].Version)
+	}
+}
+
+func TestAFirstSyncOutlastsLaterWritesAndPowerCuts(t *testing.T) {
+	for seed := range uint64(100) {
+		r := newRig(t, seed)
+		synced := r.data(3*pageSize + 100)
+		d := r.create(synced)
+		require.NoError(t, d.Sync())
+		for range 2 { // The second time, its record of the sync may have been lost.
+			changed := overwritten(synced, r.data(2*pageSize), int(seed%4)*pageSize+100)
+			require.NoError(t, d.WriteAt(r.ctx, changed, 0))
+			r.cutPower()
+			require.Len(t, r.recovered, 1)
+			require.True(t, r.recovered[0].Synced && !r.recovered[0].Broken, "seed %d", seed)
+			d = r.recovered[0].Draft
+			found := make([]byte, d.Size())
+			_, err := d.ReadAt(r.ctx, found, 0)
+			require.NoError(t, err)
+			require.True(t, bytes.Equal(found, synced) || bytes.Equal(found, changed), "seed %d", seed)
+			require.NoError(t, r.medium.Settle())
+			if !bytes.Equal(found, synced) {
+				require.NoError(t, d.Sync())
+				synced = found
+			}
+		}
 	}
 }
