@@ -37,7 +37,7 @@ func TestACallerWhomTheRunUnderWayServesStartsNoOther(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var rounds Rounds
 		var runs atomic.Int64
-		job := func() error { time.Sleep(time.Second); runs.Add(1); return nil }
+		job := func() error { time.Sleep(time.Second); runs.Add(1); return t.Context().Err() }
 		go func() { assert.NoError(t, rounds.Do(job)) }()
 		synctest.Wait()
 		for _, wanted := range []int64{0, 1, 1, 2} {

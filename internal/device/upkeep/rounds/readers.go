@@ -29,20 +29,21 @@ func (r *Rounds) IsOverdue(call Call) bool { return r.overdue[call] > 0 }
 // SyncMet syncs the index and some entries' bytes ahead of their round, and reports whether that was done in time. It unlocks the core meanwhile.
 func (r *Rounds) SyncMet(call Call, met []tree.File) (isDurable bool) {
 	fresh, versions := r.openToSync(met)
-	recorded, done := make(chan struct{}), make(chan error, 1)
+	var err error
+	recorded, done := make(chan struct{}), make(chan struct{})
 	r.core.Spawn(func() {
+		defer close(done)
 		<-recorded // The index must have the caller's transaction first.
-		err := gather.Together(func() error { return r.cfg.Store.Sync(versions...) }, r.cfg.Index.Sync)
+		err = gather.Together(func() error { return r.cfg.Store.Sync(versions...) }, r.cfg.Index.Sync)
 		for _, version := range versions {
 			version.Close()
 		}
-		done <- err
 	})
 	var isLate bool
 	r.core.Unlocked(func() {
 		close(recorded)
 		select {
-		case err := <-done:
+		case <-done:
 			isDurable = err == nil // Otherwise the next round meets the same failure.
 		case <-time.After(patience[call]):
 			isLate = true
