@@ -3,7 +3,10 @@ package vault
 import (
 	"fmt"
 	"io/fs"
+	"os"
 	"path/filepath"
+	"strconv"
+	"strings"
 	"testing"
 	"time"
 
@@ -48,6 +51,20 @@ func pinned(t *testing.T, servers int) (b *bed, names []string) {
 	return b, names
 }
 
+// ticks sums the columns of /proc/stat over the block servers' cores.
+func ticks(t *testing.T, servers int) (sums [8]float64) {
+	stat, err := os.ReadFile("/proc/stat")
+	require.NoError(t, err)
+	for server := range servers {
+		for i, field := range strings.Fields(strings.Split(string(stat), "\n")[1+2*server])[1:9] {
+			n, err := strconv.ParseFloat(field, 64)
+			require.NoError(t, err)
+			sums[i] += n
+		}
+	}
+	return sums
+}
+
 // The rate is that from a tenth of the upload to nine tenths, which leaves out the second in which the keepers find their key.
 func TestMeasureKeepersScaling(t *testing.T) {
 	measuring(t)
@@ -78,9 +95,15 @@ func TestMeasureKeepersScaling(t *testing.T) {
 					}
 				}
 				began, from := reached(0.1)
+				before := ticks(t, servers)
 				ended, to := reached(0.9)
+				used := ticks(t, servers)
+				for i := range used {
+					used[i] = (used[i] - before[i]) / float64(servers) / ended.Sub(began).Seconds()
+				}
 				rate := (to - from) / ended.Sub(began).Seconds()
-				t.Logf("figure: %d servers, %d bytes: %.0f MB/s, %.0f blocks/s", servers, load[1], rate/1e6, rate/float64(load[1]))
+				t.Logf("figure: %d servers, %d bytes: %.0f MB/s, %.0f blocks/s; their cores: %.0f%% user, %.0f%% system, %.0f%% idle, %.0f%% stolen",
+					servers, load[1], rate/1e6, rate/float64(load[1]), used[0], used[2]+used[5]+used[6], used[3]+used[4], used[7])
 			})
 		}
 	}

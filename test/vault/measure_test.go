@@ -106,6 +106,8 @@ func TestMeasureAKeeper(t *testing.T) {
 var (
 	vaultIn  = flag.String("vault-in", "", "keep the measured vault beneath this directory, and not on the servers' disk")
 	saveRate = flag.Int("rate", 800, "measured saves a second")
+	largest  = flag.Int("largest", 1<<20, "the bytes of one measured save in 21. The others have a 128th of that")
+	outage   = flag.Int("outage", 15, "seconds for which the measured vault is cut off")
 )
 
 func measuredPlace(t *testing.T) string {
@@ -130,7 +132,7 @@ func (b *bed) saves() (report func(what string, seconds int)) {
 			due := began.Add(time.Duration(n) * time.Second / time.Duration(*saveRate))
 			time.Sleep(time.Until(due))
 			saves.Go(func() {
-				_, stored, err := b.commit(b.t.Context(), wire.FolderID(uint32(1+n%16), 1000), 1, map[bool]int{true: 1 << 20, false: 8 << 10}[n%21 == 0])
+				_, stored, err := b.commit(b.t.Context(), wire.FolderID(uint32(1+n%16), 1000), 1, map[bool]int{true: *largest, false: *largest >> 7}[n%21 == 0])
 				if err != nil && b.t.Context().Err() == nil {
 					b.t.Error(err)
 				}
@@ -162,24 +164,30 @@ func (b *bed) saves() (report func(what string, seconds int)) {
 	}
 }
 
-// A tenth of the peak, which never pauses.
+// A tenth of the peak, which never pauses. There is no vault before and after, since the servers' tables grow meanwhile.
 func TestMeasureSaves(t *testing.T) {
 	measuring(t)
 	b, place := start(t), measuredPlace(t)
 	b.keepAt(bucket.Address{Place: place})
-	b.flush()
-	report := b.saves()
-	time.Sleep(keeper.Gather + time.Second)
-	report("vault up", 20)
-	t.Logf("figure: lag %.0f s", b.status().LagS)
-	if !testing.Short() {
-		require.NoError(t, os.Rename(place, place+".away"))
-		report("vault cut off", 15)
-		require.NoError(t, os.Rename(place+".away", place))
-		report("catching up", 15)
-		t.Logf("figure: lag %.0f s", b.status().LagS)
-	}
 	b.RunAdmin("vault", "off", "--yes").OK()
-	time.Sleep(2 * time.Second)
+	report := b.saves()
+	time.Sleep(3 * time.Second)
+	report("no vault", 15)
+	b.keepAt(bucket.Address{Place: place})
+	time.Sleep(keeper.Gather + 2*time.Second)
+	report("vault up", 15)
+	t.Logf("figure: lag %.0f s", b.status().LagS)
+	require.NoError(t, os.Rename(place, place+".away"))
+	report("vault cut off", *outage)
+	require.NoError(t, os.Rename(place+".away", place))
+	for back := time.Now(); ; {
+		report("catching up", 10)
+		if lag := b.status().LagS; lag < 60 {
+			t.Logf("figure: lag %.0f s, %.0f s after the outage", lag, time.Since(back).Seconds())
+			break
+		}
+	}
+	b.RunAdmin("vault", "off", "--yes", "--abandon").OK()
+	time.Sleep(time.Second)
 	report("no vault", 15)
 }
