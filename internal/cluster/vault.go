@@ -69,8 +69,12 @@ func (a *Admin) InitVault(ctx context.Context, at bucket.Address, keyPath string
 		return err
 	}
 	unclaimed := err != nil
-	if errors.Is(err, vault.ErrEmpty) && slices.ContainsFunc(shards, hasCold) {
-		return fmt.Errorf("%w, and the present one may have the only copy of some files. Copy its objects there first", err)
+	if errors.Is(err, vault.ErrEmpty) {
+		if why := a.canDoWithoutVault(ctx, shards); errors.Is(why, ErrOnlyCopy) {
+			return fmt.Errorf("%w, and the present one may have the only copy of some files. Copy its objects there first", err)
+		} else if why != nil {
+			return why
+		}
 	}
 	if err := key.Save(keyPath); err != nil { // Before anything is sealed with it.
 		return err
@@ -81,10 +85,10 @@ func (a *Admin) InitVault(ctx context.Context, at bucket.Address, keyPath string
 		}
 	}
 	return a.audited(ctx, fmt.Sprintf("keep a vault at %q", at.Place), func() (string, error) {
-		if _, err := a.tellVault(ctx, &wire.VaultCommand{Vault: v.ID(), Attach: &at.Place}); err != nil || !shards[0].State.Attached() {
+		if _, err := a.tellVault(ctx, &wire.VaultCommand{Vault: v.ID(), Attach: &at.Place}); err != nil || unclaimed && !shards[0].State.Attached() {
 			return "", err
 		}
-		_, err := a.tellVault(ctx, &wire.VaultCommand{Vault: v.ID(), Audit: &wire.VaultAudit{}}) // Its objects may not have come with it.
+		_, err := a.tellVault(ctx, &wire.VaultCommand{Vault: v.ID(), Audit: &wire.VaultAudit{}}) // It may lack objects, or have some that the shards have forgotten.
 		return "", err
 	})
 }
@@ -96,28 +100,48 @@ func needsUpgrade(err error) error {
 	return err
 }
 
-func hasCold(p *wire.VaultPage) bool { return p.State.GetColdObjects() > 0 }
-
 // ErrOnlyCopy refuses to forget a vault.
-var ErrOnlyCopy = errors.New("the vault may have the only copy of some files. Run 'vouch admin vault set --local-for forever', " +
-	"and wait until 'vouch admin vault status' says that all are back. If it is gone for good, --abandon gives them up")
+var ErrOnlyCopy = errors.New("the vault may have the only copy of some files")
+
+func onlyCopy(advice string) error {
+	return fmt.Errorf("%w. %s. If they are gone for good, --abandon gives them up", ErrOnlyCopy, advice)
+}
+
+var errCold = onlyCopy("Run 'vouch admin vault set --local-for forever', and wait until 'vouch admin vault status' says that all are back")
+
+// canDoWithoutVault asks the block servers too. The shards know neither of lost disks, nor what they let go before a rollback.
+func (a *Admin) canDoWithoutVault(ctx context.Context, shards []*wire.VaultPage) error {
+	if !slices.ContainsFunc(shards, func(p *wire.VaultPage) bool { return p.State.Attached() }) {
+		return nil
+	} else if slices.ContainsFunc(shards, func(p *wire.VaultPage) bool { return p.State.GetColdObjects() > 0 }) {
+		return errCold
+	}
+	switch unheld, away, err := a.Collector().Unheld(ctx); {
+	case err != nil || unheld == 0:
+		return err
+	case len(away) > 0:
+		return onlyCopy(fmt.Sprintf("%d blocks lack two copies on the servers that answer. Start %s", unheld, strings.Join(away, ", ")))
+	default:
+		return onlyCopy(fmt.Sprintf("%d blocks lack two copies on the servers. 'vouch admin fsck --repair' brings them back", unheld))
+	}
+}
 
 // EndVault has the cluster forget its vault, whose objects stay. Only with abandon set may it have the only copy of a block.
 func (a *Admin) EndVault(ctx context.Context, abandon bool) error {
 	shards, _, err := a.vaultShards(ctx)
 	if err != nil && !errors.Is(err, ErrNoVault) {
 		return err
-	} else if !abandon && slices.ContainsFunc(shards, hasCold) {
-		return ErrOnlyCopy
 	}
 	what := "stop keeping a vault"
 	if abandon {
 		what += ", and give up what only it has"
+	} else if err := a.canDoWithoutVault(ctx, shards); err != nil {
+		return err
 	}
 	return a.audited(ctx, what, func() (string, error) {
 		states, err := a.tellVault(ctx, &wire.VaultCommand{Attach: new(""), Abandon: abandon})
 		if err == nil && slices.ContainsFunc(states, (*wire.VaultState).Attached) {
-			err = ErrOnlyCopy
+			err = errCold
 		}
 		return "", err
 	})

@@ -170,6 +170,7 @@ type round struct {
 	erase  uint64   // If set, the same folder. Every pack that has any of its garbage is rewritten.
 	slow   sync.Map // The names of those that have run out of time in a check.
 	probes sync.Map // By name: a channel with a place for each that may be in flight.
+	depth  wire.ProbeRequest_Depth
 
 	raising chan struct{} // Its one place is taken to raise a floor.
 	mu      sync.Mutex

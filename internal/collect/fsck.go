@@ -101,6 +101,7 @@ func (c Collector) Fsck(ctx context.Context, repair bool) (Health, error) {
 		return Health{}, err
 	}
 	var health Health
+	r.depth = wire.ProbeRequest_MEDIUM
 	_ = each(ctx, r.atOnce(serversAtOnce), r.layout.Servers, func(ctx context.Context, server *wire.Server) error { // One may be home to no block.
 		_, err := r.Blocks.Probe(ctx, server, &wire.ProbeRequest{})
 		r.note(server, err)
@@ -118,17 +119,8 @@ func (r *round) checkShard(ctx context.Context, shard uint32, repair bool, healt
 	if r.count(&health.Blocks, at.Blocks); len(at.After) == wire.BlockKeySize {
 		after = wire.ReadKey(at.After)
 	}
-	for more, isWell := true, true; more; {
-		var keys []wire.BlockKey
-		// Each server is to have whole batches, however many there are.
-		for from := after; more && len(keys)*placement.Copies <= len(r.layout.Servers)*fsckBatch*fsckCalls; from = keys[len(keys)-1] {
-			page, goesOn, err := r.Meta.Retained(ctx, shard, from)
-			if err != nil {
-				return fmt.Errorf("list the blocks of shard %d: %w", shard, err)
-			} else if keys, more = append(keys, page...), goesOn && len(page) > 0; len(keys) == 0 {
-				return nil
-			}
-		}
+	isWell := true
+	return r.eachPage(ctx, shard, after, func(after wire.BlockKey, keys []wire.BlockKey) error {
 		var sick []*finding
 		warm, err := r.warm(ctx, shard, keys)
 		if err == nil {
@@ -148,18 +140,38 @@ func (r *round) checkShard(ctx context.Context, shard uint32, repair bool, healt
 		for _, f := range sick {
 			health.count(f)
 		}
-		health.Blocks, after = health.Blocks+uint64(len(keys)), keys[len(keys)-1]
+		health.Blocks += uint64(len(keys))
 		r.mu.Unlock()
 		if isWell = isWell && len(sick) == 0; isWell {
-			at = place{After: after.Append(nil), Blocks: at.Blocks + uint64(len(keys))}
+			at = place{After: keys[len(keys)-1].Append(nil), Blocks: at.Blocks + uint64(len(keys))}
 			r.Bookmark.move(name, at)
 		}
+		return nil
+	})
+}
+
+// eachPage visits a shard's retained blocks, so many at once that each server has whole batches, however many there are.
+func (r *round) eachPage(ctx context.Context, shard uint32, after wire.BlockKey, visit func(after wire.BlockKey, keys []wire.BlockKey) error) error {
+	for more := true; more; {
+		var keys []wire.BlockKey
+		for from := after; more && len(keys)*placement.Copies <= len(r.layout.Servers)*fsckBatch*fsckCalls; from = keys[len(keys)-1] {
+			page, goesOn, err := r.Meta.Retained(ctx, shard, from)
+			if err != nil {
+				return fmt.Errorf("list the blocks of shard %d: %w", shard, err)
+			} else if keys, more = append(keys, page...), goesOn && len(page) > 0; len(keys) == 0 {
+				return nil
+			}
+		}
+		if err := visit(after, keys); err != nil {
+			return err
+		}
+		after = keys[len(keys)-1]
 	}
 	return nil
 }
 
-// check returns the blocks among keys that are not healthy.
-func (r *round) check(ctx context.Context, shard uint32, keys []wire.BlockKey, repair bool) ([]*finding, error) {
+// search asks each block's homes, and then every server, and returns those of which it has not found enough.
+func (r *round) search(ctx context.Context, keys []wire.BlockKey, stamp uint64, enough func(*finding) bool) []*finding {
 	sick := make([]*finding, len(keys))
 	atHome := map[*wire.Server][]*finding{}
 	for i, key := range keys {
@@ -168,14 +180,20 @@ func (r *round) check(ctx context.Context, shard uint32, keys []wire.BlockKey, r
 			atHome[home] = append(atHome[home], sick[i])
 		}
 	}
-	r.put(ctx, atHome, r.Blocks.Probe, 0)
-	if sick = slices.DeleteFunc(sick, (*finding).healthy); len(sick) > 0 {
-		r.ask(ctx, sick, r.Blocks.Probe, 0, func(f *finding, server string) bool {
+	r.put(ctx, atHome, r.Blocks.Probe, stamp)
+	if sick = slices.DeleteFunc(sick, enough); len(sick) > 0 {
+		r.ask(ctx, sick, r.Blocks.Probe, stamp, func(f *finding, server string) bool {
 			_, isAsked := f.copies[server]
 			return !isAsked
 		})
 	}
-	if sick = slices.DeleteFunc(sick, (*finding).healthy); len(sick) == 0 {
+	return slices.DeleteFunc(sick, enough)
+}
+
+// check returns the blocks among keys that are not healthy.
+func (r *round) check(ctx context.Context, shard uint32, keys []wire.BlockKey, repair bool) ([]*finding, error) {
+	sick := r.search(ctx, keys, 0, (*finding).healthy)
+	if len(sick) == 0 {
 		return nil, nil
 	}
 	if repair {
@@ -310,7 +328,7 @@ func (r *round) probe(ctx context.Context, call prober, server *wire.Server, key
 			n = min(n, slowBatch)
 		}
 		reply, err := call(ctx, server, &wire.ProbeRequest{
-			Keys: wire.JoinKeys(keys[:n]), Stamps: slices.Repeat([]uint64{stamp}, n), Depth: wire.ProbeRequest_MEDIUM,
+			Keys: wire.JoinKeys(keys[:n]), Stamps: slices.Repeat([]uint64{stamp}, n), Depth: r.depth,
 		})
 		switch {
 		case err == nil:

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"testing"
 	"time"
@@ -207,4 +208,63 @@ func TestARestoredClusterKeepsItsVaultUntilTheBlocksAreBack(t *testing.T) {
 	data, err := b.admin.Blocks.Get(t.Context(), b.folder, wire.Sum([]byte("only in the vault")))
 	require.NoError(t, err)
 	require.Equal(t, "only in the vault", string(data))
+}
+
+// snapshotMetadata returns what puts the metadata servers' disks back as they are now.
+func (b *bed) snapshotMetadata() (rollBack func()) {
+	copies := b.t.TempDir()
+	whileStopped := func(do func(dir, copied string)) {
+		for _, server := range b.Servers[:3] {
+			b.Kill(server.Name)
+		}
+		for _, server := range b.Servers[:3] {
+			do(server.Dir, filepath.Join(copies, server.Name))
+			b.Restart(server.Name)
+		}
+	}
+	whileStopped(func(dir, copied string) { require.NoError(b.t, exec.Command("cp", "-a", dir, copied).Run()) })
+	b.AwaitReady("meta1")
+	return func() {
+		whileStopped(func(dir, copied string) {
+			require.NoError(b.t, os.RemoveAll(dir))
+			require.NoError(b.t, os.Rename(copied, dir))
+		})
+	}
+}
+
+// The shards go back to when one block was warm, and the other had yet to be uploaded.
+func TestShardsThatHaveForgottenWhatTheyLetGoKeepTheirVault(t *testing.T) {
+	t.Parallel()
+	b, place := start(t), t.TempDir()
+	b.keepAt(bucket.Address{Place: place})
+	away := func(while func()) {
+		require.NoError(t, os.Rename(place, place+".away"))
+		while()
+		require.NoError(t, os.Rename(place+".away", place))
+	}
+	b.Device(1).Write("early", "warm")
+	b.flush()
+	var rollBack func()
+	away(func() {
+		b.Device(1).Write("late", "queued")
+		b.Sync()
+		b.Shutdown("dev1")
+		rollBack = b.snapshotMetadata()
+	})
+	b.soon("the keepers go on", func() bool { return b.RunAdmin("vault", "status", "--wait").Code == 0 })
+	b.shed()
+	away(func() {
+		rollBack()
+		b.soon("they recover", func() bool { return b.RunAdmin("cluster", "recover", "--accept-loss").Code == 0 })
+		b.RunAdmin("vault", "off", "--yes").Fails(1, "2 blocks lack two copies")
+		b.init(bucket.Address{Place: t.TempDir()}).Fails(1, "only copy")
+	})
+	b.soon("they come back", func() bool { return b.RunAdmin("fsck", "--repair").Code == 0 })
+	b.RunAdmin("vault", "off", "--yes").OK()
+	b.connect()
+	for _, text := range []string{"warm", "queued"} {
+		data, err := b.admin.Blocks.Get(t.Context(), b.folder, wire.Sum([]byte(text)))
+		require.NoError(t, err)
+		require.Equal(t, text, string(data))
+	}
 }

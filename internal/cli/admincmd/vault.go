@@ -251,6 +251,7 @@ func vaultOffCommand() *cobra.Command {
 		if !*yes && !cliutil.Confirm(cmd, "Forget where each block is in the vault? Using it again will upload them all.") {
 			return errors.New("nothing was changed: answer yes, or add --yes")
 		}
+		defer showElapsed(cmd, "Checking that the servers have every block")()
 		admin.Meta.GiveUpAfter(answerTimeout)
 		return admin.EndVault(ctx, *abandon)
 	})
