@@ -184,3 +184,10 @@ func (v *Vault) Objects(ctx context.Context, shard uint32, after string, limit i
 	}
 	return listed, err
 }
+
+// IsGone needs the listing to show a later object, as that of an empty mount point cannot.
+func (v *Vault) IsGone(ctx context.Context, shard uint32, id *wire.ObjectID) (bool, error) {
+	name := id.Name()
+	next, err := v.Objects(ctx, shard, name[:len(name)-1], 1)
+	return len(next) > 0 && next[0].Name > name, err
+}

@@ -197,7 +197,8 @@ func (c Catalog) find(f *wire.VaultFindings, timeNs int64) {
 		return
 	}
 	for _, stray := range f.Strays { // Its term has ended, so it can never be shelved.
-		if !stray.Id.GetTerm().EqualVT(s.Term) && c.object(stray.Id) == nil {
+		if !stray.Id.GetTerm().EqualVT(s.Term) && c.object(stray.Id) == nil && kv.Get(c.Tx, strayKey(stray.Id)) == nil {
+			c.Tx.Set(strayKey(stray.Id), []byte{1})
 			c.retire(&wire.VaultObject{Id: stray.Id, Size: stray.Size, Stray: true})
 			s.Strays = s.Retired
 		}
@@ -225,7 +226,9 @@ func (c Catalog) forget(through uint64) {
 	for s := c.State; s.Deleted < min(through, s.Retired); {
 		s.Deleted++
 		o := kv.Load[wire.VaultObject](c.Tx, retiredKey(s.Deleted))
-		if s.RetiredBytes -= uint64(o.Size); c.object(o.Id) != nil {
+		if s.RetiredBytes -= uint64(o.Size); o.Stray {
+			c.Tx.Delete(strayKey(o.Id))
+		} else if c.object(o.Id) != nil {
 			c.Tx.Delete(objectKey(slotOf(o.Id)))
 		}
 		c.Tx.Delete(retiredKey(s.Deleted))

@@ -12,6 +12,7 @@
 //	Vu block      one that is queued again, since no server supplied it
 //	Ve slot       a leaving object whose table has yet to be read
 //	Vr position   VaultObject: one to delete
+//	Vs name       a stray among those, which has no other row
 package catalog
 
 import (
@@ -31,6 +32,7 @@ const entryBytes = 64 << 20
 func table(kind byte) kv.Key             { return append(kv.Table(Tag), kind) }
 func objectKey(slot string) kv.Key       { return table('o').Raw([]byte(slot)) }
 func emptyKey(slot string) kv.Key        { return table('e').Raw([]byte(slot)) }
+func strayKey(id *wire.ObjectID) kv.Key  { return table('s').Raw([]byte(id.Name())) }
 func unreadKey(key wire.BlockKey) kv.Key { return key.Append(table('u')) }
 func queueKey(position uint64) kv.Key    { return table('q').Number(position) }
 func retiredKey(position uint64) kv.Key  { return table('r').Number(position) }

@@ -104,5 +104,6 @@ func (c Catalog) adopt(uploads []*wire.VaultUpload, place *string) {
 	if s := c.State; place != nil {
 		s.Adopting, s.Place, s.Hurried, s.ChangedNs = false, *place, s.Queued, 0
 		c.Changed()
+		c.askAudit() // Objects have come and gone since the point.
 	}
 }

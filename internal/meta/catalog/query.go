@@ -57,10 +57,10 @@ func (c Catalog) Query(q *wire.VaultQuery) *wire.VaultPage {
 		kv.Scan(c.Tx, table('e'), table('e').End(), func(key, _ []byte) bool {
 			return add(kv.Load[wire.VaultObject](c.Tx, objectKey(string(key[len(table('e')):]))))
 		})
-	case wire.VaultQuery_RETIRED:
+	case wire.VaultQuery_RETIRED: // With a time, those that have yet to pass the horizon too.
 		kv.Scan(c.Tx, retiredKey(c.State.Deleted+1), table('r').End(), func(key, value []byte) bool {
 			o := kv.Decode[wire.VaultObject](key, value)
-			return c.deletable(kv.LastNumber(key), o) && add(o)
+			return (q.DueNs != 0 || c.deletable(kv.LastNumber(key), o)) && add(o)
 		})
 	case wire.VaultQuery_LOCATE:
 		for _, b := range c.Blocks.Get(wire.SplitKeys(q.Keys)) {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"math"
 	"slices"
 
 	"vouch/internal/vault"
@@ -22,6 +23,9 @@ const (
 func (k *Keeper) audit(ctx context.Context, s *wire.VaultState) error {
 	a := s.Audit
 	if a.After == "" {
+		if some, err := k.forgetGone(ctx); some || err != nil {
+			return err
+		}
 		err := k.checkPoint(ctx, s.Point, a.ReadAll)
 		if err == nil && k.Shard == Chief {
 			err = k.checkRestorePoint(ctx, a.ReadAll)
@@ -67,6 +71,23 @@ func (k *Keeper) audit(ctx context.Context, s *wire.VaultState) error {
 		return err
 	}
 	return k.tell(ctx, &wire.VaultCommand{Findings: findings})
+}
+
+// forgetGone passes the first retired objects if they have been deleted already, in a history that the shard has lost.
+func (k *Keeper) forgetGone(ctx context.Context) (some bool, _ error) {
+	page, err := k.query(ctx, &wire.VaultQuery{Kind: wire.VaultQuery_RETIRED, DueNs: math.MaxInt64, Limit: movedAtOnce})
+	if err != nil {
+		return false, err
+	}
+	gone := make([]bool, len(page.Objects)+1)
+	err = each(k.Slots, len(page.Objects), func(i int) (err error) {
+		gone[i], err = k.Vault.IsGone(ctx, k.Shard, page.Objects[i].Id)
+		return err
+	})
+	if n := slices.Index(gone, false); err == nil && n > 0 {
+		return true, k.tell(ctx, &wire.VaultCommand{Deleted: page.State.Deleted + uint64(n)})
+	}
+	return false, err
 }
 
 // compare takes a page of each side, and goes as far as both are whole. It also returns the live objects that seem sound.

@@ -85,6 +85,11 @@ func (k *Keeper) join(status *wire.VaultPage) work {
 				return false, err
 			}
 			c.last, c.floorNs, told.NewestNs = next, next.TimeNs, next.TimeNs
+			if asked.GetOldestNs() == 0 { // A former owner may have left some.
+				if told.OldestNs, err = points.Oldest(ctx, k.Vault); err != nil {
+					return false, err
+				}
+			}
 			if err := k.tell(ctx, &wire.VaultCommand{Points: told}); err != nil {
 				return false, err
 			}

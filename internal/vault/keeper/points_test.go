@@ -14,6 +14,8 @@ import (
 	"vouch/internal/meta/formats"
 	"vouch/internal/meta/history"
 	"vouch/internal/meta/kv"
+	"vouch/internal/meta/pages"
+	"vouch/internal/vault"
 	"vouch/internal/vault/points"
 	"vouch/internal/wire"
 )
@@ -148,4 +150,55 @@ func TestAPointWaitsOnlySoLongForALostBlock(t *testing.T) {
 	clear(r.lost)
 	r.settle()
 	require.Zero(t, r.status().State.Points.Lacks, "a later point has it")
+}
+
+// restore has a new cluster take the vault over, from the last point before a time.
+func (r *rig) restore(when time.Time) {
+	point, _, err := points.Find(r.t.Context(), r.Vault, when.UnixNano())
+	require.NoError(r.t, err)
+	owner := vault.Owner{Restore: r.Owner().Restore + 1}
+	require.NoError(r.t, point.Claim(r.t.Context(), owner))
+	r.shard.keys, r.shard.reign = kv.NewMemory(), r.shard.reign+1
+	for e := range folder.Restored(func(yield func(pages.Entry) bool) {
+		require.NoError(r.t, point.Scan(r.t.Context(), 1, func(key, value []byte) bool { return yield(pages.Entry{Key: key, Value: value}) }))
+	}, &wire.Restore{Number: owner.Restore, FromVault: true}) {
+		r.shard.keys.Set(e.Key, e.Value)
+	}
+	r.Keeper = Keeper{Shard: 1, Config: r.Config}
+	r.Owner = func() vault.Owner { return owner }
+	_, err = point.Adopt(r.t.Context(), 1, func(command *wire.VaultCommand) error {
+		r.command(command)
+		return nil
+	})
+	require.NoError(r.t, err)
+}
+
+// The point is from before some objects were deleted, and others written.
+func TestARestoredShardKnowsWhatItsVaultHolds(t *testing.T) {
+	r := newRig(t)
+	r.Page = 1
+	r.save(1)
+	dead := r.save(20)
+	r.settle()
+	r.drop(dead)
+	r.settle()
+	r.work(day)
+	r.save(1)
+	r.settle()
+	then := r.now
+	r.command(&wire.VaultCommand{Vault: r.Vault.ID(), AskPoints: &wire.VaultPoints{DropNs: math.MaxInt64}})
+	r.work(0)
+	oldest := r.status().State.Points.OldestNs
+	r.save(5)
+	r.settle()
+
+	r.restore(then)
+	for range 3 {
+		r.settle()
+		s := r.status().State
+		count, bytes := r.notes("blocks")
+		require.Equal(t, []uint64{uint64(count), uint64(bytes)}, []uint64{s.Objects + s.Retired - s.Deleted, s.Bytes + s.RetiredBytes})
+		require.Equal(t, oldest, s.Points.OldestNs)
+		r.work(auditEvery + time.Second)
+	}
 }

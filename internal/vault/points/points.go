@@ -11,11 +11,13 @@
 package points
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 	"sync"
 	"time"
 
@@ -208,4 +210,13 @@ func List(ctx context.Context, v *vault.Vault) (ids []ID, _ error) {
 		}
 	})
 	return ids, err
+}
+
+// Oldest returns the time of the earliest that may be restored, or zero.
+func Oldest(ctx context.Context, v *vault.Vault) (int64, error) {
+	ids, err := List(ctx, v)
+	if len(ids) == 0 {
+		return 0, err
+	}
+	return slices.MinFunc(ids, func(a, b ID) int { return cmp.Compare(a.TimeNs, b.TimeNs) }).TimeNs, err
 }
