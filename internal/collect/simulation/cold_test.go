@@ -10,7 +10,6 @@ import (
 
 	"vouch/internal/blocks/blockclient"
 	"vouch/internal/blocks/pack"
-	"vouch/internal/meta/history"
 	"vouch/internal/vault"
 	"vouch/internal/wire"
 )
@@ -50,10 +49,11 @@ func (w *site) shed() {
 		page, _ := w.QueryVault(w.ctx, &wire.VaultQuery{Kind: wire.VaultQuery_COLD, Keys: wire.JoinKeys(w.retained())})
 		for _, key := range page.Shed() {
 			w.floors[key], w.changed = max(w.floors[key], floor), true
+			late := &lateDelete{key, floor, mark}
+			w.deletes[late] = true
 			w.spawn("network", func() {
 				w.sleep([]int{5, 3000}[w.random.IntN(2)])
-				has, err := history.Has(w.keys, mark)
-				if stamp, stored := w.stamps[key]; err == nil && has && stored && stamp < floor {
+				if delete(w.deletes, late); w.wouldObey(late) {
 					delete(w.stamps, key)
 					w.seen.shed++
 				}
@@ -93,4 +93,5 @@ func (w *site) goBack(to shardCopy, step int) {
 			w.supply(key)
 		}
 	}
+	w.spawn("reader", w.tryOff)
 }

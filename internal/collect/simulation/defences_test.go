@@ -31,6 +31,8 @@ func TestRemovingADefenceBreaksAPromise(t *testing.T) {
 		{"a copy stamped since is not handed over", "blocks/repair/settle.go", "append(floors, b.Stamp+1)", "append(floors, 1<<62)"},
 		{"a copy is handed over under one map", "blocks/repair/settle.go", "if agreed && len(b.good)", "if _ = agreed; len(b.good)"},
 		{"an old or empty disk is noticed", "blocks/repair/peers.go", "if !reply.Intact {", "if false {"},
+		{"a patched block holds its sources", "meta/folder/layered.go", "w.store(l.Source(i), uint64(length), 1)", "w.store(l.Source(i), uint64(length), uint64(min(i, 1)))"},
+		{"a patch's sources are stamped above the floor", "meta/folder/apply.go", "!stamped && len(offered) > 0", "false"},
 	})
 }
 
@@ -43,6 +45,7 @@ func TestRemovingADefenceOfColdBlocksBreaksAPromise(t *testing.T) {
 		{"nothing is shed while blocks come back", "wire/vault.go", "p.GetState().LocalFor() == 0", "p == nil"},
 		{"the only copy is not given up", "meta/catalog/apply.go", "s.GetColdObjects() == 0 || ", "true || "},
 		{"a restored shard's objects are cold", "meta/catalog/points.go", "o.Cold = o.LiveBytes > 0", ""},
+		{"the servers are asked before the vault is given up", "collect/held.go", "uint64(len(lacking)))", "0)"},
 	})
 	removeEach(t, "BlocksLeave", 12, 600, []defence{
 		{"a cold block is found after the floor is raised", "collect/cold.go", "Floor: raised.epoch,", "Floor: raised.epoch + 1<<40,"},
@@ -66,24 +69,36 @@ func TestRemovingADefenceOfTheVaultBreaksAPromise(t *testing.T) {
 	})
 }
 
-var rare = flag.Bool("rare", false, "also remove the defences that take hundreds of seeds to miss")
+var rare = flag.Bool("rare", false, "have seeds, and not staged races, notice the defences that are rarely needed")
 
-// Package keeper stages these races directly.
+// Seeds take minutes to miss these, and any change to the code gives a seed another schedule. So package keeper stages each race.
 func TestRemovingARarelyNeededDefenceBreaksAPromise(t *testing.T) {
-	if !*rare {
-		t.Skip("needs -rare")
+	for _, race := range []struct {
+		test string
+		defence
+	}{
+		{"TestALateCopyOfACommandLocatesNothingInADeletedObject", defence{"a command counts once", "meta/catalog/apply.go", " || command.Serial <= s.Serial:", ":"}},
+		{"TestAShardThatGoesBackDuringAnUploadSkipsNoBlock", defence{"a command counts only in its history", "meta/catalog/apply.go", "slices.ContainsFunc(command.Seen, c.lacks)", "false"}},
+		{"TestAPurgesAuditEndsTheUploadsFromBeforeIt", defence{"an audit begins with a term", "meta/catalog/catalog.go", "next.Number\n", "next.Number\nif c.State.Audit == nil { c.State.Audit, c.State.NextAudit = next, nil }\n"}},
+		{"TestDamageBehindAWalkIsNotMissed", defence{"damage during a walk repeats it", "meta/catalog/apply.go", "c.State.Walk.Again = true", ""}},
+		{"TestEitherARestoreOrAHorizonGivesWay", defence{"the owner is checked after the horizon", "vault/keeper/chief.go", "err := k.check(ctx); err != nil { // After", "err := error(nil); err != nil { // After"}},
+		{"TestEitherARestoreOrAHorizonGivesWay", defence{"a restore checks the horizon", "vault/points/restore.go", "err == nil && p.ID().before(earliest)", "false && p.ID().before(earliest)"}},
+		{"TestARecallFollowsABlockThatMoves", defence{"a block that has moved is not lost", "vault/keeper/recall.go", " && len(at.Objects) > 0 && at.Objects[0].Id.EqualVT(id)", " && len(at.Objects) > 0"}},
+		{"TestBlocksThatAreDroppedAgainOnTheirWayBackComeBackAgain", defence{"a move counts only under its policy", "meta/catalog/cold.go", " || m.Policy != c.State.Policy", ""}},
+		{"TestAShardThatGoesBackFindsItsColdBlocksInLaterObjects", defence{"a stray is searched before it goes", "vault/keeper/cold.go", "err == nil && page.Blocks.Len() > 0", "false"}},
+		{"TestAnObjectThatIsFoundDamagedOnItsWayBackStaysCold", defence{"a damaged object stays cold", "meta/catalog/cold.go", "> 0 && !o.Damaged && ", "> 0 && "}},
+		{"TestStraysAreSearchedAgainOnceAnObjectIsMissed", defence{"strays are searched again after damage", "meta/catalog/apply.go", "c.State.Salvaged = 0", ""}},
+	} {
+		if *rare {
+			removeEach(t, "TheVaultKeeps", 40, 3000, []defence{race.defence})
+			continue
+		}
+		t.Run(race.name, func(t *testing.T) {
+			t.Parallel()
+			output, _ := exec.Command(buildWithout(t, race.defence, "../../vault/keeper"), "-test.run", race.test).CombinedOutput()
+			require.Contains(t, string(output), "--- FAIL: "+race.test)
+		})
 	}
-	removeEach(t, "TheVaultKeeps", 100, 3000, []defence{
-		{"a command counts once", "meta/catalog/apply.go", " || command.Serial <= s.Serial:", ":"},
-		{"a command counts only in its history", "meta/catalog/apply.go", "slices.ContainsFunc(command.Seen, c.lacks)", "false"},
-		{"an audit begins with a term", "meta/catalog/catalog.go", "next.Number\n", "next.Number\nif c.State.Audit == nil { c.State.Audit, c.State.NextAudit = next, nil }\n"},
-		{"damage during a walk repeats it", "meta/catalog/apply.go", "c.State.Walk.Again = true", ""},
-		{"the owner is checked after the horizon", "vault/keeper/chief.go", "err := k.check(ctx); err != nil { // After", "err := error(nil); err != nil { // After"},
-		{"a restore checks the horizon", "vault/points/restore.go", "err == nil && p.ID().before(earliest)", "false && p.ID().before(earliest)"},
-		{"a block that has moved is not lost", "vault/keeper/recall.go", " && len(at.Objects) > 0 && at.Objects[0].Id.EqualVT(id)", " && len(at.Objects) > 0"},
-		{"a move counts only under its policy", "meta/catalog/cold.go", " || m.Policy != c.State.Policy", ""},
-		{"a stray is searched before it goes", "vault/keeper/cold.go", "err == nil && page.Blocks.Len() > 0", "false"},
-	})
 }
 
 // removeEach takes each defence out of the source in turn, and the simulation has to notice.
@@ -91,20 +106,7 @@ func removeEach(t *testing.T, simulation string, batch, most int, defences []def
 	for _, defence := range defences {
 		t.Run(defence.name, func(t *testing.T) {
 			t.Parallel()
-			path, err := filepath.Abs(filepath.Join("../..", defence.file))
-			require.NoError(t, err)
-			source, err := os.ReadFile(path)
-			require.NoError(t, err)
-			require.Equal(t, 1, strings.Count(string(source), defence.code), "the code has changed: update this test")
-			mutant, overlay := filepath.Join(t.TempDir(), "mutant.go"), filepath.Join(t.TempDir(), "overlay.json")
-			replace, err := json.Marshal(map[string]any{"Replace": map[string]string{path: mutant}})
-			require.NoError(t, err)
-			require.NoError(t, os.WriteFile(overlay, replace, 0o600))
-			require.NoError(t, os.WriteFile(mutant, []byte(strings.Replace(string(source), defence.code, defence.without, 1)), 0o600))
-
-			program := filepath.Join(t.TempDir(), "mutant.test")
-			output, err := exec.Command("go", "test", "-c", "-o", program, "-overlay", overlay, "-vet=off").CombinedOutput()
-			require.NoError(t, err, "%s", output)
+			program := buildWithout(t, defence, ".")
 			for first := 0; first < most; first += batch {
 				output, err := exec.Command(program, "-test.run", simulation, "-first-seed", fmt.Sprint(first), "-seeds", fmt.Sprint(batch)).CombinedOutput()
 				if err != nil {
@@ -116,4 +118,23 @@ func removeEach(t *testing.T, simulation string, batch, most int, defences []def
 			t.Fatalf("%d seeds did not notice", most)
 		})
 	}
+}
+
+// buildWithout returns the program of a package's tests.
+func buildWithout(t *testing.T, defence defence, dir string) string {
+	path, err := filepath.Abs(filepath.Join("../..", defence.file))
+	require.NoError(t, err)
+	source, err := os.ReadFile(path)
+	require.NoError(t, err)
+	require.Equal(t, 1, strings.Count(string(source), defence.code), "the code has changed: update this test")
+	mutant, overlay := filepath.Join(t.TempDir(), "mutant.go"), filepath.Join(t.TempDir(), "overlay.json")
+	replace, err := json.Marshal(map[string]any{"Replace": map[string]string{path: mutant}})
+	require.NoError(t, err)
+	require.NoError(t, os.WriteFile(overlay, replace, 0o600))
+	require.NoError(t, os.WriteFile(mutant, []byte(strings.Replace(string(source), defence.code, defence.without, 1)), 0o600))
+
+	program := filepath.Join(t.TempDir(), "mutant.test")
+	output, err := exec.Command("go", "test", "-c", "-o", program, "-overlay", overlay, "-vet=off", dir).CombinedOutput()
+	require.NoError(t, err, "%s", output)
+	return program
 }

@@ -50,6 +50,10 @@ func (w *world) save(device string, op *wire.Op, blocks ...[]byte) *wire.Outcome
 		} else if reply := result.Replies[0]; !reply.Reconfirm {
 			require.NotEqual(w.t, wire.Outcome_REFUSED, reply.Outcomes[0].Result, reply.Outcomes[0].Reason)
 			return reply.Outcomes[0]
+		} else if !guesses { // What the shard has in layers is now stored whole.
+			for _, hash := range wire.SplitHashes(reply.Misformed) {
+				commit.Layered = append(commit.Layered, &wire.Layered{Hash: hash[:]})
+			}
 		}
 		w.seen.reconfirmed++
 	}

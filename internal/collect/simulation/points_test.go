@@ -21,7 +21,7 @@ import (
 )
 
 func (w *vaultWorld) newSite(owner uint64, shard shardCopy, control *kv.Memory) *site {
-	s := &site{vaultWorld: w, shardCopy: shard, owner: owner, control: control, stamps: map[wire.BlockKey]uint64{}, floors: map[wire.BlockKey]uint64{}}
+	s := &site{vaultWorld: w, shardCopy: shard, owner: owner, control: control, stamps: map[wire.BlockKey]uint64{}, floors: map[wire.BlockKey]uint64{}, deletes: map[*lateDelete]bool{}}
 	s.index = 1
 	s.reopen()
 	return s
@@ -149,7 +149,11 @@ func (w *vaultWorld) restore() {
 	if w.stormy && w.oneIn(2) {
 		when = w.time() - w.random.Int64N(int64(1500*10*stepTime))
 	}
-	point, _, err := points.Find(w.ctx, w.through(bucketNetwork{w}), when)
+	w.restoreAt(when)
+}
+
+func (w *vaultWorld) restoreAt(timeNs int64) {
+	point, _, err := points.Find(w.ctx, w.through(bucketNetwork{w}), timeNs)
 	if err != nil {
 		return
 	}

@@ -36,13 +36,6 @@ func (w *world) tellVault(command *wire.VaultCommand) {
 	w.shard.Apply(&wire.ShardCommand{Vault: command})
 }
 
-func (w *world) retainedKeys() (keys []wire.BlockKey) {
-	for _, r := range w.revisions {
-		keys = append(keys, r.keys...)
-	}
-	return keys
-}
-
 // cold returns the blocks that the servers may lack, whatever the policy is now.
 func (w *world) cold() []wire.BlockKey {
 	if w.vault == nil {

@@ -41,10 +41,13 @@ type shardCopy struct {
 	heads  map[uint64]*wire.Revision  // By file.
 	had    map[uint64][]wire.BlockKey // Each file's own blocks, retained or not.
 	purged map[wire.BlockKey]int      // And in which step.
+	// The stored blocks that each file is now made of: its own, or a base and layers.
+	sources map[uint64][]wire.BlockKey
 }
 
 func (s shardCopy) clone() shardCopy {
 	s.keys, s.heads, s.had, s.purged = s.keys.Clone(), maps.Clone(s.heads), maps.Clone(s.had), maps.Clone(s.purged)
+	s.sources = maps.Clone(s.sources)
 	return s
 }
 
@@ -60,6 +63,11 @@ type site struct {
 	files   []uint64
 	stamps  map[wire.BlockKey]uint64 // Of the block servers' copies.
 	floors  map[wire.BlockKey]uint64 // The highest that a delete of a cold block has carried.
+	deletes map[*lateDelete]bool
+
+	shelvings  []*wire.VaultCommand
+	lately     shardCopy // As a keeper's last command left it.
+	latelyStep int
 }
 
 type vaultWorld struct {
@@ -77,6 +85,8 @@ type vaultWorld struct {
 	away    bool                   // The bucket is an empty mount point.
 	days    int
 
+	steered, goesBack, spoils, restores bool
+
 	landed              map[string]int  // The step in which each object did.
 	doomed              map[string]bool // Some delete has been sent for it.
 	spoilt              map[string]bool
@@ -85,8 +95,10 @@ type vaultWorld struct {
 	held                map[string][]wire.BlockKey
 	wentBack, flickered bool
 	changed             bool
-	seen                struct{ shelved, fenced, deleted, purges, erased, recalled, spoilt, points, restores, gaps, shed, returned int }
+	seen                struct{ shelved, fenced, deleted, purges, erased, recalled, spoilt, points, restores, gaps, shed, returned, patched, offs int }
 }
+
+func (w *vaultWorld) last() *site { return w.sites[len(w.sites)-1] }
 
 func (w *vaultWorld) must(err error) { require.NoError(w.t, err) }
 
@@ -148,9 +160,12 @@ func (w *site) QueryVault(_ context.Context, q *wire.VaultQuery) (*wire.VaultPag
 // ChangeVault sometimes delivers a second copy, much later, as a client that retries does.
 func (w *site) ChangeVault(_ context.Context, command *wire.VaultCommand) (*wire.VaultState, error) {
 	command = command.CloneVT()
+	w.beforeCommand(command)
 	serve := func() *wire.VaultState {
 		state := w.apply(&wire.ShardCommand{Vault: command}).State.Vault
-		w.seen.shelved += len(command.Shelve)
+		if w.seen.shelved += len(command.Shelve); w.goesBack && w.steered {
+			w.lately, w.latelyStep = w.clone(), w.step
+		}
 		return state
 	}
 	if w.stormy && w.oneIn(8) {
@@ -189,6 +204,7 @@ var errAway = errors.New("the mount point is read-only")
 
 func (n bucketNetwork) Put(_ context.Context, name string, data []byte) error {
 	data = slices.Clone(data)
+	n.last().beforePut(name)
 	_, err := call(n.scheduler, func() (any, error) {
 		if n.away {
 			return nil, errAway
@@ -216,6 +232,7 @@ func (n bucketNetwork) shown() bucket.Bucket {
 
 func (n bucketNetwork) Get(_ context.Context, name string, offset, length int64) ([]byte, error) {
 	if n.stormy && n.current.owner == "reader" && n.oneIn(2) { // Long enough for its block to move.
+		n.last().beforeRead(name)
 		n.sleep(3000)
 	}
 	return call(n.scheduler, func() ([]byte, error) {
@@ -282,18 +299,27 @@ func (w *site) save(file uint64) {
 		w.had[file] = append(slices.Clip(w.had[file]), key)
 	}
 	delete(w.lost, key)
-	w.store(pack.Block{Key: key, Stamp: w.query(&wire.VaultQuery{}).Epoch})
-	for _, commit := range w.apply(&wire.ShardCommand{Commits: []*wire.ShardCommit{{Folder: id, Device: "editor", Ops: []*wire.Op{op}, Epoch: 1 << 62}}}).Commits {
-		w.heads[file] = commit.Revisions[0]
+	commit, sources := &wire.ShardCommit{Folder: id, Device: "editor", Ops: []*wire.Op{op}, Epoch: 1 << 62}, append(w.beneath(file), key)
+	w.describe(commit, sources)
+	for _, commit := range w.apply(&wire.ShardCommand{Commits: []*wire.ShardCommit{commit}}).Commits {
+		w.heads[file], w.sources[file] = commit.Revisions[0], sources
 	}
+	w.afterSave(key)
 }
 
-func (w *site) purge(file uint64) {
+func (w *site) dropHistory(i int) {
+	w.apply(&wire.ShardCommand{Usage: &wire.UsageCommand{Folder: wire.FolderID(shardID, uint32(1+i%2)), DropThrough: 1 << 60}})
+}
+
+func (w *site) purgeOne(i int) {
+	file := w.files[i]
+	w.files[i] = w.random.Uint64() | 16
 	w.apply(&wire.ShardCommand{Purge: &wire.PurgeCommand{Folder: wire.FolderID(shardID, uint32(1+file%2)), Purge: &wire.Purge{File: file}}})
 	for _, key := range w.had[file] {
 		w.purged[key] = w.step
 	}
 	delete(w.heads, file)
+	delete(w.sources, file)
 	w.seen.purges++
 }
 
@@ -364,14 +390,16 @@ func (w *vaultWorld) checkSafety() {
 		return
 	}
 	w.changed = false
-	w.sites[len(w.sites)-1].checkOwn()
+	w.last().checkOwn()
 }
 
 func (w *site) checkOwn() {
 	if !w.owns() {
 		return
 	}
-	for _, key := range w.retained() {
+	retained := w.retained()
+	w.checkSources(retained)
+	for _, key := range retained {
 		at := w.locate(key)
 		w.checkCopies(key, at)
 		for _, o := range at.Objects {
@@ -401,7 +429,7 @@ func (w *site) checkErased(butStrays bool) {
 	}
 }
 
-func (w *vaultWorld) storm(goesBack, spoils, restores bool) {
+func (w *vaultWorld) storm() {
 	w.stormy, w.mildness = true, []int{0, 3, 10}[w.random.IntN(3)]
 	forgetful := 20 * w.random.IntN(2)
 	w.sites[0].begin()
@@ -415,13 +443,13 @@ func (w *vaultWorld) storm(goesBack, spoils, restores bool) {
 			w.away, w.flickered = !w.away, true
 		case w.oneIn(150):
 			w.checkSomePoint()
-		case spoils && w.oneIn(800):
+		case w.spoils && w.oneIn(800):
 			w.spoil()
-		case restores && w.oneIn(2500):
+		case w.restores && w.oneIn(2500):
 			w.spawn("administrator", w.restore)
-		case goesBack && w.oneIn(100*(1+forgetful)):
+		case w.goesBack && w.oneIn(100*(1+forgetful)):
 			earlier, earlierStep = s.clone(), w.step
-		case goesBack && w.oneIn(500*(1+forgetful/4)):
+		case w.goesBack && w.oneIn(500*(1+forgetful/4)):
 			s.goBack(earlier.clone(), earlierStep)
 			for range w.random.IntN(8) {
 				s.save(s.files[0])
@@ -462,10 +490,11 @@ func (w *site) live() {
 	case w.oneIn(200):
 		w.decide()
 	case w.oneIn(400):
-		w.apply(&wire.ShardCommand{Usage: &wire.UsageCommand{Folder: wire.FolderID(shardID, uint32(1+i%2)), DropThrough: 1 << 60}})
+		w.dropHistory(i)
 	case w.oneIn(1500):
-		w.purge(w.files[i])
-		w.files[i] = w.random.Uint64() | 16
+		w.purgeOne(i)
+	case w.oneIn(1000):
+		w.spawn("reader", w.tryOff)
 	case w.oneIn(100):
 		key := some()
 		w.spawn("reader", func() { w.recall(key) })
@@ -480,7 +509,7 @@ func (w *site) live() {
 		w.dropPoints()
 	case w.oneIn(1200):
 		w.setLocalFor([]time.Duration{0, time.Second, time.Minute}[w.random.IntN(3)])
-	case w.state().GetColdObjects() > 0 && w.oneIn(2000):
+	case w.oneIn(2000) && w.state().GetColdObjects() > 0:
 		w.apply(&wire.ShardCommand{Vault: &wire.VaultCommand{Attach: new("")}})
 	}
 }
@@ -488,7 +517,7 @@ func (w *site) live() {
 func (w *vaultWorld) await(what string, done func() bool) {
 	for limit := w.step + 10*calmSteps; !done(); w.tick(w.checkSafety) {
 		if w.step > limit {
-			w.breaks("%s: %v", what, w.sites[len(w.sites)-1].state())
+			w.breaks("%s: %v", what, w.last().state())
 		}
 	}
 }
@@ -539,7 +568,7 @@ func simulateVault(t *testing.T, seed uint64) *vaultWorld {
 		landed: map[string]int{}, doomed: map[string]bool{}, spoilt: map[string]bool{}, verified: map[string]bool{}, died: map[wire.BlockKey]int{},
 	}
 	t.Cleanup(func() { w.kill(func(string) bool { return true }) })
-	first := w.newSite(0, shardCopy{keys: kv.NewMemory(), heads: map[uint64]*wire.Revision{}, had: map[uint64][]wire.BlockKey{}, purged: map[wire.BlockKey]int{}}, kv.NewMemory())
+	first := w.newSite(0, shardCopy{keys: kv.NewMemory(), heads: map[uint64]*wire.Revision{}, had: map[uint64][]wire.BlockKey{}, purged: map[wire.BlockKey]int{}, sources: map[uint64][]wire.BlockKey{}}, kv.NewMemory())
 	w.sites, w.vault = []*site{first}, first.config().Vault
 	w.vault.Bucket = w.bucket
 	w.must(w.vault.Claim(w.ctx, vault.Owner{}))
@@ -548,15 +577,16 @@ func simulateVault(t *testing.T, seed uint64) *vaultWorld {
 	}
 	first.apply(&wire.ShardCommand{Vault: &wire.VaultCommand{Vault: w.vault.ID(), Attach: new("")}})
 	first.setLocalFor(time.Duration(w.random.IntN(2)) * time.Second)
-	w.storm(seed%4 == 1, seed%4 == 2, seed%4 == 3)
+	w.goesBack, w.spoils, w.restores, w.steered = seed%4 == 1, seed%4 == 2, seed%4 == 3, seed%8 >= 4
+	w.storm()
 	w.await("late requests go on", func() bool {
 		return w.step > vaultStormSteps+5000 && !slices.ContainsFunc(w.actors, func(a *actor) bool { return a.owner == "administrator" || a.owner == "reader" })
 	})
-	if !w.sites[len(w.sites)-1].owns() {
+	if !w.last().owns() {
 		w.spawn("administrator", w.restore)
-		w.await("no restore succeeds", func() bool { return w.sites[len(w.sites)-1].owns() })
+		w.await("no restore succeeds", func() bool { return w.last().owns() })
 	}
-	w.sites[len(w.sites)-1].calm()
+	w.last().calm()
 	require.Positive(t, w.seen.shelved)
 	t.Logf("%d steps: %+v", w.step, w.seen)
 	return w

@@ -58,7 +58,7 @@ type world struct {
 }
 
 // tally shows that a run exercised what it is meant to.
-type tally struct{ commits, reconfirmed, deleted, spared, restarts, races int }
+type tally struct{ commits, reconfirmed, deleted, spared, restarts, races, patched int }
 
 type revision struct {
 	file       uint64
@@ -98,10 +98,8 @@ func (w *world) passSeason() {
 // With onlySafe it leaves out copies that some delete would take if it came again.
 func (w *world) census(onlySafe bool) (retained map[wire.BlockKey]bool, holders map[wire.BlockKey][]string) {
 	retained, holders = map[wire.BlockKey]bool{}, map[wire.BlockKey][]string{}
-	for _, r := range w.revisions {
-		for _, key := range r.keys {
-			retained[key] = true
-		}
+	for _, key := range w.retainedKeys() {
+		retained[key] = true
 	}
 	for _, key := range w.cold() {
 		delete(retained, key)
@@ -199,6 +197,9 @@ func (w *world) storm(withRace bool) {
 	w.stormy = true
 	for file := range uint64(6) {
 		w.spawnDevice(func() { w.edit(100 + file) })
+	}
+	for file := range uint64(2) {
+		w.spawnDevice(func() { w.patch(200 + file) })
 	}
 	w.spawnDevice(w.archive)
 	if withRace {
