@@ -1,11 +1,14 @@
 package cluster
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"math"
 	"os"
 	"path/filepath"
+	"time"
 
 	"vouch/internal/backup"
 	"vouch/internal/decisions"
@@ -43,7 +46,7 @@ func InitPointRestore(ctx context.Context, dir string, plan Plan, how PointResto
 	if err != nil {
 		return nil, "", err
 	}
-	owner, err := v.Owner(ctx)
+	owner, err := lastOwner(ctx, v, authority)
 	if err != nil {
 		return nil, "", err
 	}
@@ -77,6 +80,26 @@ func InitPointRestore(ctx context.Context, dir string, plan Plan, how PointResto
 		})
 		return err
 	})
+}
+
+// lastOwner does without its note if there are points, so that no one small object stands between a cluster and its restore.
+// Nothing then shows whether the authority is that cluster's.
+func lastOwner(ctx context.Context, v *vault.Vault, authority *identity.Authority) (vault.Owner, error) {
+	owner, unread := v.Owner(ctx)
+	if unread != nil && !errors.Is(unread, vault.ErrDamaged) && !errors.Is(unread, vault.ErrEmpty) {
+		return owner, unread
+	}
+	ids, err := points.List(ctx, v)
+	if err != nil || len(ids) == 0 {
+		return owner, cmp.Or(unread, err)
+	} else if owner.Restore = max(owner.Restore, ids[len(ids)-1].Owner); unread == nil {
+		return owner, nil
+	}
+	probe, err := authority.Issue(identity.Admin, AdminName, time.Now())
+	if err == nil {
+		owner.Cluster = probe.Cluster()
+	}
+	return owner, err
 }
 
 // newestDecisions reads every owner's, since one that was restored from an earlier point may lack another's.

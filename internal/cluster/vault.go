@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"math"
 	"os"
 	"path/filepath"
 	"slices"
@@ -22,6 +23,7 @@ import (
 	"vouch/internal/vault"
 	"vouch/internal/vault/bucket"
 	"vouch/internal/vault/keeper"
+	"vouch/internal/vault/points"
 	"vouch/internal/wire"
 )
 
@@ -52,7 +54,9 @@ func (a *Admin) InitVault(ctx context.Context, at bucket.Address, keyPath string
 			return fmt.Errorf("the cluster has a vault at %s, and %s is not its key. Give that key, or first run 'vouch admin vault off'", s.Place, keyPath)
 		}
 	}
-	if !bucket.IsS3(at.Place) {
+	if err := checkNewest(v, keyPath, shards); err != nil {
+		return err
+	} else if !bucket.IsS3(at.Place) {
 		if within, err := filepath.Abs(keyPath); err == nil && strings.HasPrefix(within, at.Place+"/") {
 			return errors.New("the key must be kept outside the vault")
 		} else if err := os.MkdirAll(at.Place, 0o700); err != nil {
@@ -63,9 +67,12 @@ func (a *Admin) InitVault(ctx context.Context, at bucket.Address, keyPath string
 		return fmt.Errorf("%s cannot be a vault: %w", at.Place, err)
 	}
 	self := vault.Owner{Cluster: a.Dialer.Credentials.Cluster(), Restore: a.Meta.Map().GetRestore().GetNumber()}
-	if err = v.Check(ctx, self); errors.Is(err, vault.ErrKey) {
+	if err = v.Check(ctx, self); err != nil && hasLostNote(ctx, v, self) {
+		err = errLostNote
+	}
+	if errors.Is(err, vault.ErrKey) {
 		return fmt.Errorf("there is a vault at %s already, and %s is not its key", at.Place, keyPath)
-	} else if err != nil && !errors.Is(err, vault.ErrEmpty) && !errors.Is(err, vault.ErrDamaged) {
+	} else if err != nil && !errors.Is(err, vault.ErrEmpty) && !errors.Is(err, errLostNote) {
 		return err
 	}
 	unclaimed := err != nil
@@ -85,12 +92,36 @@ func (a *Admin) InitVault(ctx context.Context, at bucket.Address, keyPath string
 		}
 	}
 	return a.audited(ctx, fmt.Sprintf("keep a vault at %q", at.Place), func() (string, error) {
-		if _, err := a.tellVault(ctx, &wire.VaultCommand{Vault: v.ID(), Attach: &at.Place}); err != nil || unclaimed && !shards[0].State.Attached() {
+		if _, err := a.tellVault(ctx, &wire.VaultCommand{Vault: v.ID(), Attach: &v.Place}); err != nil || unclaimed && !shards[0].State.Attached() {
 			return "", err
 		}
 		_, err := a.tellVault(ctx, &wire.VaultCommand{Vault: v.ID(), Audit: &wire.VaultAudit{}}) // It may lack objects, or have some that the shards have forgotten.
 		return "", err
 	})
+}
+
+var errLostNote = errors.New("the owner's note is damaged or missing")
+
+// hasLostNote reports a vault that this cluster has claimed, and no later one. A rehearsal has written no note, and no point.
+func hasLostNote(ctx context.Context, v *vault.Vault, self vault.Owner) bool {
+	highest, err := v.Owner(ctx)
+	if highest.Restore == self.Restore && !errors.Is(err, vault.ErrEmpty) {
+		return errors.Is(err, vault.ErrDamaged)
+	} else if highest.Restore > self.Restore {
+		return false
+	}
+	own, _, err := points.Store{Vault: v, Owner: self.Restore}.At(ctx, math.MaxInt64)
+	return err == nil && own != nil
+}
+
+// checkNewest keeps a key that lacks a secret from being copied over the servers', which may be the last to have it.
+func checkNewest(v *vault.Vault, keyPath string, shards []*wire.VaultPage) error {
+	for _, shard := range shards {
+		if salt := shard.State.GetTerm().GetSalt(); len(salt) > 0 && !v.Opens(salt) {
+			return fmt.Errorf("%s is from before a rotation, and cannot open the newer objects. Use the %s of a block server", keyPath, vault.KeyFile)
+		}
+	}
+	return nil
 }
 
 func needsUpgrade(err error) error {
@@ -255,10 +286,12 @@ func (a *Admin) RotateVaultKey(ctx context.Context, keyPath string) error {
 	if err != nil {
 		return err
 	}
-	if _, state, err := a.vaultShards(ctx); err != nil {
+	if shards, state, err := a.vaultShards(ctx); err != nil {
 		return err
 	} else if !bytes.Equal(state.Vault, v.ID()) {
 		return fmt.Errorf("%s is not the key of the vault at %s", keyPath, state.Place)
+	} else if err := checkNewest(v, keyPath, shards); err != nil {
+		return err
 	}
 	return a.audited(ctx, "rotate the vault's key", func() (string, error) {
 		key.Rotate()

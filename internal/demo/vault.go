@@ -1,6 +1,7 @@
 package demo
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io/fs"
@@ -26,7 +27,6 @@ func (d *Demo) findVault(context.Context) error {
 	return d.shareKey(key)
 }
 
-// shareKey saves the demo's own copy last, since that says that all is done.
 func (d *Demo) shareKey(key *vault.Key) error {
 	for _, name := range serverNames {
 		if !strings.HasPrefix(name, "block") {
@@ -35,12 +35,27 @@ func (d *Demo) shareKey(key *vault.Key) error {
 			return err
 		}
 	}
-	return key.Save(d.VaultKey)
+	return nil
 }
 
-// startVault does nothing once the demo has had one.
+// followVault tells the shards of a demo that has been moved, or copied, where their vault now is.
+func (d *Demo) followVault(ctx context.Context, key *vault.Key) error {
+	if key.Place == d.Vault || bucket.IsS3(key.Place) {
+		return nil
+	}
+	place, err := d.admin.VaultPlace(ctx)
+	if err == nil && place == key.Place {
+		err = d.admin.InitVault(ctx, bucket.Address{Place: d.Vault}, d.VaultKey)
+	}
+	key.Place = d.Vault
+	return cmp.Or(unlessRefused(err), key.Save(d.VaultKey))
+}
+
+// startVault makes none once the demo has had one. It saves the demo's own copy of the key last, since that says that all is done.
 func (d *Demo) startVault(ctx context.Context) error {
-	if _, err := os.Stat(d.VaultKey); !errors.Is(err, fs.ErrNotExist) {
+	if key, err := vault.LoadKey(d.VaultKey); err == nil {
+		return d.followVault(ctx, key)
+	} else if !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
 	draft := d.VaultKey + ".new"
@@ -55,7 +70,7 @@ func (d *Demo) startVault(ctx context.Context) error {
 	} else if err := d.shareKey(key); err != nil {
 		return err
 	}
-	return os.Remove(draft)
+	return os.Rename(draft, d.VaultKey)
 }
 
 // unlessRefused lets a demo run on servers of an earlier release, or without its first administrator.

@@ -11,6 +11,7 @@ package vault
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/aes"
 	"crypto/cipher"
@@ -20,6 +21,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 
 	"vouch/internal/vault/bucket"
 	"vouch/internal/wire"
@@ -40,7 +42,8 @@ const (
 // Vault is safe for concurrent use.
 type Vault struct {
 	// Bucket may be wrapped before use.
-	Bucket  bucket.Bucket
+	Bucket bucket.Bucket
+	// Place tells apart the copies of a vault that is being moved.
 	Place   string
 	secrets secrets
 }
@@ -52,7 +55,17 @@ func Open(key *Key) (*Vault, error) {
 		return nil, err
 	}
 	b, err := bucket.Open(key.Address)
-	return &Vault{Bucket: b, Place: key.Place, secrets: all}, err
+	place := cmp.Or(strings.TrimRight(key.Place, "/"), "/")
+	if key.Endpoint != "" {
+		place += " (" + strings.TrimSuffix(key.Endpoint, "/") + ")"
+	}
+	return &Vault{Bucket: b, Place: place, secrets: all}, err
+}
+
+// Opens reports whether the key has the secret of a salt.
+func (v *Vault) Opens(salt []byte) bool {
+	_, err := v.secrets.forObject(salt, "")
+	return err == nil
 }
 
 // ID outlasts rotations, and moving the objects elsewhere.
@@ -118,11 +131,19 @@ func (v *Vault) Note(ctx context.Context, name string) ([]byte, error) {
 	case raw[0] != version:
 		return nil, damaged(name, fmt.Sprintf("it says that it has version %d, which this build does not read", raw[0]))
 	}
-	aead, err := v.cipher(raw[1:headSize], name)
+	salt, sealed := raw[1:headSize], raw[headSize:]
+	aead, err := v.cipher(salt, name)
 	if err != nil {
+		if slices.ContainsFunc(v.secrets, func(s secret) bool {
+			aead, _ := v.cipher(slices.Concat(s.id, salt[idSize:]), name) // The key has that one.
+			_, err := aead.Open(nil, nonce(0), sealed, nil)
+			return err == nil
+		}) {
+			err = damaged(name, "the id of its key is wrong")
+		}
 		return nil, err
 	}
-	content, err := aead.Open(raw[headSize:headSize], nonce(0), raw[headSize:], nil)
+	content, err := aead.Open(sealed[:0], nonce(0), sealed, nil)
 	if err != nil {
 		return nil, damaged(name, "it does not open")
 	}
@@ -151,7 +172,7 @@ var ErrEmpty = errors.New("there is no vault")
 // Claim writes the owner's note.
 func (v *Vault) Claim(ctx context.Context, o Owner) error { return v.PutNote(ctx, o.name(), o.Cluster) }
 
-// Owner returns the highest. It fails on an outage, an empty mount point or a wrong key, none of which is loss.
+// Owner returns the highest, with only its number if its note is damaged. It fails on an outage, an empty mount point or a wrong key, none of which is loss.
 func (v *Vault) Owner(ctx context.Context) (o Owner, _ error) {
 	const most = 10_000
 	listed, err := v.Bucket.List(ctx, ownersDir, "", most)
@@ -170,6 +191,8 @@ func (v *Vault) Owner(ctx context.Context) (o Owner, _ error) {
 // Check fails unless the vault can be read, and is the owner's to write.
 func (v *Vault) Check(ctx context.Context, self Owner) error {
 	switch o, err := v.Owner(ctx); {
+	case errors.Is(err, ErrDamaged):
+		return fmt.Errorf("%w. 'vouch admin vault init' writes it again", err)
 	case err != nil:
 		return err
 	case !bytes.Equal(o.Cluster, self.Cluster):

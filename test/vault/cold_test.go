@@ -262,9 +262,6 @@ func TestShardsThatHaveForgottenWhatTheyLetGoKeepTheirVault(t *testing.T) {
 	b.soon("they come back", func() bool { return b.RunAdmin("fsck", "--repair").Code == 0 })
 	b.RunAdmin("vault", "off", "--yes").OK()
 	b.connect()
-	for _, text := range []string{"warm", "queued"} {
-		data, err := b.admin.Blocks.Get(t.Context(), b.folder, wire.Sum([]byte(text)))
-		require.NoError(t, err)
-		require.Equal(t, text, string(data))
-	}
+	b.requireBlock("warm")
+	b.requireBlock("queued")
 }

@@ -133,7 +133,7 @@ func (w *world) keepVault() {
 	v.Bucket = buckettest.NewMemory()
 	require.NoError(w.t, v.Claim(w.ctx, vault.Owner{}))
 	w.vault = &keeper.Config{Vault: v, Owner: func() vault.Owner { return vault.Owner{} }, Shards: metaNetwork{w}, Blocks: blockNetwork{w}}
-	w.tellVault(&wire.VaultCommand{Attach: new("")})
+	w.tellVault(&wire.VaultCommand{Attach: &v.Place})
 	w.spawn("keeper", func() {
 		for k := (&keeper.Keeper{Config: *w.vault, Shard: shardID}); ; {
 			if more, _ := k.Step(w.ctx); !more { // It fails when a message is lost.

@@ -575,7 +575,7 @@ func simulateVault(t *testing.T, seed uint64) *vaultWorld {
 	for file := range uint64(w.random.IntN(6)) { // From before the vault.
 		first.save(10 + file)
 	}
-	first.apply(&wire.ShardCommand{Vault: &wire.VaultCommand{Vault: w.vault.ID(), Attach: new("")}})
+	first.apply(&wire.ShardCommand{Vault: &wire.VaultCommand{Vault: w.vault.ID(), Attach: &w.vault.Place}})
 	first.setLocalFor(time.Duration(w.random.IntN(2)) * time.Second)
 	w.goesBack, w.spoils, w.restores, w.steered = seed%4 == 1, seed%4 == 2, seed%4 == 3, seed%8 >= 4
 	w.storm()

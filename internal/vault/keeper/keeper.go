@@ -14,6 +14,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"time"
 
 	"vouch/internal/blocks/blockclient"
@@ -92,7 +93,9 @@ func (k *Keeper) Step(ctx context.Context) (more bool, err error) {
 		return false, err
 	}
 	s := status.State
-	if s.Audit == nil && s.NextAudit == nil && time.Duration(status.NowNs-s.AuditedNs).Abs() > auditEvery {
+	if err := k.checkPlace(s); err != nil {
+		return false, err
+	} else if s.Audit == nil && s.NextAudit == nil && time.Duration(status.NowNs-s.AuditedNs).Abs() > auditEvery {
 		_, err := k.Shards.ChangeVault(ctx, &wire.VaultCommand{Shard: k.Shard, Vault: s.Vault, Audit: &wire.VaultAudit{}})
 		return true, err
 	}
@@ -165,6 +168,14 @@ func (c Config) check(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, checkTime)
 	defer cancel()
 	return c.Vault.Check(ctx, c.Owner())
+}
+
+// checkPlace keeps a server that has an earlier key from filling, or vouching for, a copy that is about to be deleted.
+func (c Config) checkPlace(s *wire.VaultState) error {
+	if s.Place != c.Vault.Place {
+		return fmt.Errorf("the vault has moved to %s: copy its %s again", s.Place, vault.KeyFile)
+	}
+	return nil
 }
 
 func (k *Keeper) begin(ctx context.Context) error {

@@ -54,7 +54,7 @@ func (r *rig) attach() {
 	v.Bucket = r.bucket
 	require.NoError(r.t, v.Claim(r.t.Context(), vault.Owner{}))
 	r.Keeper = Keeper{Shard: 1, Config: Config{Vault: v, Owner: func() vault.Owner { return vault.Owner{} }, Shards: r, Blocks: r, Slots: make(chan struct{}, 4)}}
-	r.command(&wire.VaultCommand{Vault: v.ID(), Attach: new("here")})
+	r.command(&wire.VaultCommand{Vault: v.ID(), Attach: &v.Place})
 }
 
 func (r *rig) command(command *wire.VaultCommand) *wire.VaultState {

@@ -202,3 +202,24 @@ func TestARestoredShardKnowsWhatItsVaultHolds(t *testing.T) {
 		r.work(auditEvery + time.Second)
 	}
 }
+
+// A note begins with the id of its secret, so damage there looks like a wrong key, which is never healed.
+func TestNoFlippedByteOfANoteStopsAKeeper(t *testing.T) {
+	for at := range 1 + wire.SaltSize + 1 {
+		r := newRig(t)
+		r.save(1)
+		r.settle()
+		for _, dir := range []string{"points", "meta"} {
+			listed, err := r.bucket.List(t.Context(), dir, "", 100)
+			require.NoError(t, err)
+			for _, o := range listed {
+				raw := r.bucket.Bytes(o.Name)
+				raw[at] ^= 1
+				require.NoError(t, r.bucket.Put(t.Context(), o.Name, raw))
+			}
+		}
+		r.command(&wire.VaultCommand{Vault: r.Vault.ID(), Audit: &wire.VaultAudit{ReadAll: true}})
+		r.settle()
+		require.Equal(t, 1, r.filesAt(r.now), at)
+	}
+}

@@ -1,6 +1,7 @@
 package keeper
 
 import (
+	"cmp"
 	"context"
 	"errors"
 
@@ -36,7 +37,7 @@ func (c Config) Recall(ctx context.Context, request *wire.RecallRequest, store f
 		} else if !at.Retained {
 			return pack.Block{}, ErrNoCopy
 		} else if block == nil && len(at.Objects) > 0 && at.Objects[0].Id.EqualVT(id) {
-			if err = c.check(ctx); err == nil && !at.Objects[0].Damaged {
+			if err = cmp.Or(c.checkPlace(at.State), c.check(ctx)); err == nil && !at.Objects[0].Damaged {
 				err = c.reportDamage(ctx, shard, id)
 			}
 			if err == nil {

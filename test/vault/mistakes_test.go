@@ -1,0 +1,71 @@
+package vault
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"vouch/internal/vault/bucket"
+	"vouch/internal/wire"
+)
+
+func (b *bed) requireBlock(text string) {
+	data, err := b.admin.Blocks.Get(b.t.Context(), b.folder, wire.Sum([]byte(text)))
+	require.NoError(b.t, err)
+	require.Equal(b.t, text, string(data))
+}
+
+// Either command would have its key copied over the servers', which may be the last with the newer secret.
+func TestAKeyFromBeforeARotationIsNotHandedOutAgain(t *testing.T) {
+	t.Parallel()
+	b, place := start(t), t.TempDir()
+	b.keepAt(bucket.Address{Place: place})
+	stale, newest := filepath.Join(t.TempDir(), "stale"), b.key
+	require.NoError(t, os.Link(b.key, stale))
+	b.RunAdmin("vault", "rotate-key", newest).OK()
+	b.shareKey(newest, blockServers...)
+	b.soon("the new secret is in use", func() bool {
+		b.RunAdmin("vault", "verify")
+		return b.RunAdmin("vault", "init", place, "--key", stale).Code == 1
+	})
+	b.RunAdmin("vault", "rotate-key", stale).Fails(1, "from before a rotation")
+	b.RunAdmin("vault", "rotate-key", newest).OK()
+}
+
+func TestAMovedVaultIsNotVerifiedAtItsOldPlace(t *testing.T) {
+	t.Parallel()
+	b, place, moved := start(t), t.TempDir(), filepath.Join(t.TempDir(), "moved")
+	b.keepAt(bucket.Address{Place: place})
+	require.NoError(t, os.CopyFS(moved, os.DirFS(place)))
+	b.Device(1).Write("plate", "saved while the objects were being copied")
+	b.flush()
+	b.init(bucket.Address{Place: moved}).OK()
+	b.RunAdmin("vault", "verify").Fails(1, "the vault has moved to "+moved)
+	b.shareKey(b.key, blockServers...)
+	b.soon("what the copy lacks is replaced", func() bool { return b.RunAdmin("vault", "verify").Code == 0 })
+	require.Contains(t, b.decrypted(), "saved while the objects were being copied")
+}
+
+func TestAVaultOutlastsItsOwnersNote(t *testing.T) {
+	t.Parallel()
+	b, at := start(t), bucket.Address{Place: t.TempDir()}
+	b.keepAt(at)
+	b.Device(1).Write("plate", "only in the vault")
+	b.Sync()
+	b.Shutdown("dev1")
+	b.shed()
+	owners := filepath.Join(at.Place, "owners")
+	require.NoError(t, os.RemoveAll(owners))
+	b.init(at).OK()
+	b.soon("points are made again", func() bool { return b.RunAdmin("backup").Code == 0 })
+
+	notes, err := filepath.Glob(owners + "/*")
+	require.NoError(t, err)
+	require.NoError(t, os.Truncate(notes[0], 30))
+	b.destroy(at.Place)
+	b.load(at.Place)
+	b.requireBlock("only in the vault")
+	b.RunAdmin("vault", "verify").OK()
+}
