@@ -2,6 +2,8 @@
 //
 //	go run ./test/blockbench cluster DIR
 //	go run ./test/blockbench peak DIR PROGRAM
+//	go run ./test/blockbench refill DIR PROGRAM
+//	go run ./test/blockbench refill-small DIR PROGRAM
 //	go run ./test/blockbench index DIR ENTRIES
 //
 // DIR must not exist, and is removed afterwards.
@@ -31,6 +33,8 @@ func main() {
 	}
 }
 
+var measurers = map[string]measurer{"peak": measurePeak, "refill": refillOf(peakSizes), "refill-small": refillOf(smallSizes)}
+
 func run(ctx context.Context, args []string) error {
 	inNewDir := func(measure func() error) error {
 		if err := os.Mkdir(args[1], 0o700); err != nil {
@@ -42,14 +46,14 @@ func run(ctx context.Context, args []string) error {
 	switch {
 	case len(args) == 2 && args[0] == "cluster":
 		return inNewDir(func() error { return measureCluster(ctx, args[1]) })
-	case len(args) == 3 && args[0] == "peak":
-		return inNewDir(func() error { return measurePeak(ctx, args[1], args[2]) })
+	case len(args) == 3 && measurers[args[0]] != nil:
+		return inNewDir(func() error { return measurers[args[0]].against(ctx, args[1], args[2]) })
 	case len(args) == 3 && args[0] == "index":
 		return inNewDir(func() error { return measureIndex(ctx, args[1], args[2]) })
 	case len(args) == 3 && phases[args[0]] != nil:
 		return runPhase(ctx, args[0], args[1], args[2])
 	}
-	return errors.New("usage: blockbench cluster DIR | peak DIR PROGRAM | index DIR ENTRIES")
+	return errors.New("usage: blockbench cluster DIR | peak|refill|refill-small DIR PROGRAM | index DIR ENTRIES")
 }
 
 // timed runs count operations, so many at once, and prints their rate and latency.

@@ -30,9 +30,12 @@ const (
 	peakTime     = 6 * time.Second
 )
 
-// peakBlocks draws from the sizes of workloads/peak.toml. Each put names a new folder, so they can be used again.
-func peakBlocks() (blocks []blockclient.Block) {
-	for size, count := range map[int64]int{2 << 10: 1000, 8 << 10: 1600, 32 << 10: 800, 128 << 10: 400, 512 << 10: 120, 1 << 20: 40, 4 << 20: 4} {
+// peakSizes are those of workloads/peak.toml, with their counts.
+var peakSizes = map[int64]int{2 << 10: 1000, 8 << 10: 1600, 32 << 10: 800, 128 << 10: 400, 512 << 10: 120, 1 << 20: 40, 4 << 20: 4}
+
+// blocksOf makes blocks that can be used again, since each put names a new folder.
+func blocksOf(sizes map[int64]int) (blocks []blockclient.Block) {
+	for size, count := range sizes {
 		for i := range count {
 			data := workload.Content{Size: size, Seed: rand.Uint64(), Text: i%10 < 3}.Block(0)
 			blocks = append(blocks, blockclient.Decoded(blockcodec.Encode(wire.Sum(data), data), data))
@@ -42,8 +45,11 @@ func peakBlocks() (blocks []blockclient.Block) {
 	return blocks
 }
 
-// measurePeak plays the part of the fleet's gateways to the block servers of any vouch program.
-func measurePeak(ctx context.Context, dir, program string) error {
+// measurer plays the part of the fleet's gateways.
+type measurer func(context.Context, *demo.Demo, []*blockclient.Client) error
+
+// against measures the block servers of any vouch program.
+func (measure measurer) against(ctx context.Context, dir, program string) error {
 	running, err := demo.Launch(ctx, demo.Config{Program: program, Dir: filepath.Join(dir, "demo")})
 	if err != nil {
 		return err
@@ -61,13 +67,17 @@ func measurePeak(ctx context.Context, dir, program string) error {
 		}
 		gateways[i] = admin.Blocks.Client
 	}
+	return measure(ctx, running, gateways)
+}
+
+func measurePeak(ctx context.Context, running *demo.Demo, gateways []*blockclient.Client) error {
 	var servers []int
 	for _, child := range running.Children {
 		if strings.HasPrefix(child.Name, "block") {
 			servers = append(servers, child.PID)
 		}
 	}
-	blocks := peakBlocks()
+	blocks := blocksOf(peakSizes)
 	if _, err := offer(ctx, gateways, blocks, warmTime); err != nil {
 		return err
 	}
@@ -86,10 +96,13 @@ func measurePeak(ctx context.Context, dir, program string) error {
 		perStore += each[i] / time.Duration(len(servers))
 	}
 	perPut := (processorTime(os.Getpid()) - ownBefore) / time.Duration(len(times))
-	slices.Sort(times)
-	fmt.Printf("servers %v a store (%.1f cores at peak), client %d µs a put; put p50 %.1f ms, p99 %.1f ms\n", each,
-		perStore.Seconds()*fleetStores, perPut.Microseconds(), times[len(times)/2].Seconds()*1000, times[len(times)*99/100].Seconds()*1000)
+	fmt.Printf("servers %v a store (%.1f cores at peak), client %d µs a put; %s\n", each, perStore.Seconds()*fleetStores, perPut.Microseconds(), summary(times))
 	return nil
+}
+
+func summary(puts []time.Duration) string {
+	slices.Sort(puts)
+	return fmt.Sprintf("put p50 %.1f ms, p99 %.1f ms", puts[len(puts)/2].Seconds()*1000, puts[len(puts)*99/100].Seconds()*1000)
 }
 
 // offer puts blocks at random moments, however long each takes.
