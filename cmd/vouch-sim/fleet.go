@@ -33,6 +33,7 @@ type workloadFlags struct {
 	profile    bool
 	quietCores uint8
 	roundTrip  time.Duration
+	patience   *time.Duration
 }
 
 func (f *workloadFlags) add(cmd *cobra.Command) {
@@ -42,6 +43,7 @@ func (f *workloadFlags) add(cmd *cobra.Command) {
 	cmd.Flags().BoolVar(&f.profile, "profile", false, "keep processor and goroutine profiles of servers and load processes, every 15 s")
 	cmd.Flags().BoolVar(&f.fullYield, "full-yield", false, "give full devices only idle processor time, so that restarting them slows no server")
 	cmd.Flags().DurationVar(&f.roundTrip, "round-trip", 0, "delay to add in software between each device and its gateway; TCP does not see it")
+	f.patience = cliutil.DurationFlag(cmd, "patience", 0, "how long devices have for each step after the run; by default its length and a minute")
 }
 
 func (f *workloadFlags) load(path string, machines int) (workload.Workload, error) {
@@ -50,6 +52,9 @@ func (f *workloadFlags) load(path string, machines int) (workload.Workload, erro
 	}
 	if f.roundTrip < 0 || f.roundTrip > time.Second {
 		return workload.Workload{}, cliutil.Usagef("--round-trip must be from 0 to 1s, not %v", f.roundTrip)
+	}
+	if *f.patience < 0 {
+		return workload.Workload{}, cliutil.Usagef("--patience cannot be negative")
 	}
 	w, err := workload.Load(path)
 	if err != nil {
@@ -88,7 +93,7 @@ func runCommand() *cobra.Command {
 			return err
 		}
 		layout.RoundTrip.Duration, layout.FullYield, layout.QuietCores = flags.roundTrip, flags.fullYield, int(flags.quietCores)
-		layout.Profile = flags.profile
+		layout.Patience.Duration, layout.Profile = *flags.patience, flags.profile
 		kit := filepath.Join(*dir, "kit")
 		if err := fleet.Claim(*dir); err != nil {
 			return err
@@ -129,16 +134,12 @@ func prepareCommand() *cobra.Command {
 	near := cmd.Flags().Bool("near-gateways", false, "start devices on their own host's gateway if it has one, and add --round-trip only for those")
 	port := cmd.Flags().Int("port", 7400, "the first port to use on each host")
 	neighbourPort := cmd.Flags().Uint16("neighbour-port", 0, "the first of the ports at which a host's full devices listen (default: any)")
-	patience := cliutil.DurationFlag(cmd, "patience", 0, "how long devices have for each step after the run; by default its length and a minute")
 	skipRefill := cmd.Flags().Bool("skip-refill", false, "check the blocks without waiting for wiped servers to be whole again")
 	shards := cmd.Flags().Int("shards", 0, "metadata shards (default 16)")
 	own := cmd.Flags().Bool("own-servers", false, "start and harm the servers yourself, with vouch-sim server KIT/NAME/server.toml")
 	cmd.RunE = func(_ *cobra.Command, args []string) error {
 		if min(len(hosts.Meta), len(hosts.Block), len(hosts.Gateway), len(hosts.Load)) == 0 {
 			return cliutil.Usagef("--meta, --block, --gateway and --load each need a host")
-		}
-		if *patience < 0 {
-			return cliutil.Usagef("--patience cannot be negative")
 		}
 		if flags.fullYield && len(hosts.FullLoad) == 0 {
 			return cliutil.Usagef("--full-yield needs --full-load")
@@ -153,7 +154,7 @@ func prepareCommand() *cobra.Command {
 		layout := fleet.OnHosts(w, hosts, *port)
 		layout.OwnServers, layout.Cluster.Shards, layout.RoundTrip.Duration = *own, *shards, flags.roundTrip
 		layout.NearGateways, layout.FullYield, layout.QuietCores = *near, flags.fullYield, int(flags.quietCores)
-		layout.NeighbourPort, layout.Patience.Duration, layout.Profile = int(*neighbourPort), *patience, flags.profile
+		layout.NeighbourPort, layout.Patience.Duration, layout.Profile = int(*neighbourPort), *flags.patience, flags.profile
 		layout.SkipRefill = *skipRefill
 		if err := layout.Prepare(*dir); err != nil {
 			return err

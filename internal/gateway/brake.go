@@ -124,7 +124,9 @@ func (b *brakes) note(folder uint64, used, nowNs int64) {
 // propose adds to a commit what the brake needs, and gives it to the shard.
 func (s *Server) propose(ctx context.Context, d *device, used map[uint64]int64, commit *wire.ShardCommit) (*wire.ShardCommitReply, error) {
 	commit.Looks = s.cache.looks.of(commit.Ops)
-	s.recallHarm(d, commit)
+	if r := s.recallHarm(d, doubtful(commit)); r != nil {
+		<-r.patient
+	}
 	defer d.brakes.takeTurn(commit)()
 	now := s.cfg.Clock().UnixNano()
 	commit.BrakeUsed = d.brakes.elsewhere(commit.Folder, d.changes.Load(), now, used)

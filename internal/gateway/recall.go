@@ -24,13 +24,15 @@ type recall struct {
 }
 
 // recallHarm asks once for each state of a device's access, and only if it has done harm or may be about to.
-func (s *Server) recallHarm(d *device, commit *wire.ShardCommit) {
+// It returns what a commit has to wait for, or nil.
+func (s *Server) recallHarm(d *device, aboutTo bool) *recall {
 	b, a := &d.brakes, d.current()
 	if a == nil || len(a.grants) < 2 {
-		return
+		return nil
 	}
 	b.mu.Lock()
-	if (b.recall == nil || b.recall.access != a) && (b.harmed || doubtful(commit)) {
+	defer b.mu.Unlock()
+	if (b.recall == nil || b.recall.access != a) && (b.harmed || aboutTo) {
 		patience, done := context.WithTimeout(s.life, brake.TurnPatience)
 		b.recall = &recall{a, patience.Done()}
 		go func(r *recall) {
@@ -40,10 +42,7 @@ func (s *Server) recallHarm(d *device, commit *wire.ShardCommit) {
 			}
 		}(b.recall)
 	}
-	r := b.recall
-	if b.mu.Unlock(); r != nil {
-		<-r.patient
-	}
+	return b.recall
 }
 
 func (s *Server) askShards(d *device, a *access) error {
@@ -52,6 +51,9 @@ func (s *Server) askShards(d *device, a *access) error {
 	var asking errgroup.Group
 	asking.SetLimit(parallelRecalls)
 	for _, grant := range a.grants {
+		if d.brakes.knows(a, grant.Folder.Id) {
+			continue
+		}
 		asking.Go(func() error {
 			reply, err := s.meta.Brake(ctx, &wire.BrakeRequest{Folder: grant.Folder.Id, Device: d.peer.Name})
 			if reply.GetStop() != nil {
@@ -74,6 +76,13 @@ func (b *brakes) askAgain(failed *recall) {
 			b.recall = nil
 		}
 	})
+}
+
+// knows reports a folder of which a commit's answer has told more than a shard now could.
+func (b *brakes) knows(a *access, folder uint64) bool {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return a.changes == b.changes && b.used[folder] != nil
 }
 
 // learn is note for what may be older than a commit's answer.

@@ -1,3 +1,4 @@
+// Package runqueue tells whether this program has to wait for processors.
 package runqueue
 
 import (
