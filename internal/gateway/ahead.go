@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"vouch/internal/ahead"
+	"vouch/internal/gateway/cache"
 	"vouch/internal/rpc"
 	"vouch/internal/wire"
 )
@@ -23,7 +24,7 @@ func (s *Server) sendAhead(folder uint64, blocks []*wire.Block, author *device) 
 		return // The links have better use for their time than what may yet be refused.
 	}
 	for _, block := range blocks {
-		if room -= len(block.Data) * len(f.subscribers); room < 0 || !ahead.Pays(block) || s.cache.owes(keyOf(folder, block)) { // Its update has overtaken it.
+		if room -= len(block.Data) * len(f.subscribers); room < 0 || !ahead.Pays(block) || s.cache.Owes(cache.KeyOf(folder, block)) { // Its update has overtaken it.
 			continue
 		}
 		frame, _ := wire.DeviceUpdate.Encode(&wire.Update{Folder: folder, Blocks: []*wire.Block{block}}) // It is far below the limit.

@@ -169,7 +169,7 @@ func (s *Server) reread(ctx context.Context, d *device, job *storing, runs []run
 	confirm := func(ctx context.Context, r run) ([]wire.Hash, error) {
 		missing, err := job.proof.Confirm(ctx, job.epoch, r.hashes)
 		if err == nil {
-			s.cache.giveReceipts(job.folder, d, except(slices.Clone(r.hashes), missing))
+			s.receipts.give(job.folder, d, except(slices.Clone(r.hashes), missing))
 		}
 		return missing, err
 	}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"vouch/internal/gateway/homes"
+	"vouch/internal/gateway/stopwatch"
 	"vouch/internal/wire"
 )
 
@@ -60,13 +61,20 @@ func (f *feed) publish(revisions []*wire.Revision) bool {
 	f.recentBytes += f.recent[len(f.recent)-1].bytes
 	if f.forgetOld(); slices.ContainsFunc(revisions, func(r *wire.Revision) bool { return r.Purge != nil }) {
 		f.recent, f.recentBytes = nil, 0
-		s.cache.forget(f.folder)
+		s.cache.Forget(f.folder)
 	}
 
-	delivered := f.fanOut(update, s.cache.takeInline(f.folder, revisions)) * len(revisions)
-	s.stopwatch.consider(f, revisions)
+	delivered := f.fanOut(update, s.cache.TakeInline(f.folder, revisions)) * len(revisions)
+	s.stopwatch.Consider(s.life, f.folder, revisions, f.members)
 	s.metrics.delivered(delivered, s.cfg.Clock().Sub(time.Unix(0, revisions[0].TimeNs)))
 	return true
+}
+
+func (f *feed) members() (all []stopwatch.Member) {
+	for _, sub := range f.subscribers {
+		all = append(all, stopwatch.Member{Conn: sub.session.conn, Since: sub.session.since})
+	}
+	return all
 }
 
 func (f *feed) forgetOld() {

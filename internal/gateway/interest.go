@@ -10,6 +10,7 @@ import (
 	"vouch/internal/clock"
 	"vouch/internal/gateway/admission"
 	"vouch/internal/gateway/awaited"
+	"vouch/internal/gateway/cache"
 	"vouch/internal/identity"
 	"vouch/internal/rpc"
 	"vouch/internal/wire"
@@ -26,7 +27,7 @@ const (
 type relay struct {
 	server *Server
 	mux    rpc.Mux
-	coming awaited.Set[blockKey] // Content that is still on its way from another gateway.
+	coming awaited.Set[cache.Key] // Content that is still on its way from another gateway.
 
 	mu        sync.RWMutex
 	peers     map[string]*peer    // By address.

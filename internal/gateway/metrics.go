@@ -154,7 +154,7 @@ func (s *Server) stats(_ context.Context, _ *rpc.Conn, request *wire.GatewayStat
 	stats.OverQuotaFolders = s.overQuota()
 	stats.Peak = s.planning.Peak.Read(s.cfg.Limits.greeted(true))
 	stats.CommitLatency, stats.Commits = histogramOf(s.metrics.commitLatency)
-	stats.Timed = s.stopwatch.order(request.TimeOneIn)
+	stats.Timed = s.stopwatch.Order(request.TimeOneIn)
 	slices.Sort(request.Devices)
 	for c, is := range s.conditions() {
 		describe := func() *wire.ConnectedDevice {

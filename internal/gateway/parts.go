@@ -8,6 +8,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"vouch/internal/blocks/blockclient"
+	"vouch/internal/gateway/cache"
 	"vouch/internal/gateway/splicer"
 	"vouch/internal/rpc"
 	"vouch/internal/wire"
@@ -31,7 +32,7 @@ func (s *Server) registerParts(mux *rpc.Mux) {
 		if len(request.Hash) != wire.HashSize {
 			return nil, errHashSize
 		}
-		key := blockKey{folder: request.Folder, base: wire.Sum(slices.Concat(request.Hash, request.Sources))} // No block has such a one.
+		key := cache.Key{Folder: request.Folder, Base: wire.Sum(slices.Concat(request.Hash, request.Sources))} // No block has such a one.
 		block, err := s.serveContent(replied, conn, key, &wire.GetBlockRequest{Folder: request.Folder}, func(ctx context.Context, c *session) (*wire.Block, error) {
 			return splicer.InTurn(ctx, turns, c.device.peer.Name, func() (*wire.Block, error) { return s.findSplice(ctx, c, key, request) })
 		})
@@ -42,7 +43,7 @@ func (s *Server) registerParts(mux *rpc.Mux) {
 		if len(request.Hash) != wire.HashSize {
 			return nil, errHashSize
 		}
-		uncached := blockKey{folder: request.Folder}
+		uncached := cache.Key{Folder: request.Folder}
 		_, err = s.serveContent(replied, conn, uncached, &wire.GetBlockRequest{Folder: request.Folder, Size: request.Length}, func(ctx context.Context, _ *session) (_ *wire.Block, err error) {
 			part, err = s.blocks.GetPart(ctx, request)
 			return &wire.Block{Data: part.GetData()}, err
@@ -52,8 +53,8 @@ func (s *Server) registerParts(mux *rpc.Mux) {
 }
 
 // findSplice returns one encoded, and keeps it for the folder's other members.
-func (s *Server) findSplice(ctx context.Context, c *session, key blockKey, request *wire.GetSpliceRequest) (*wire.Block, error) {
-	if block := s.cache.get(key); block != nil {
+func (s *Server) findSplice(ctx context.Context, c *session, key cache.Key, request *wire.GetSpliceRequest) (*wire.Block, error) {
+	if block := s.cache.Get(key); block != nil {
 		return block, nil
 	}
 	found, err := s.blocksFor(c).Find(ctx, request)
@@ -61,7 +62,7 @@ func (s *Server) findSplice(ctx context.Context, c *session, key blockKey, reque
 		return nil, err
 	}
 	data, err := found.MarshalVT()
-	s.cache.add(key, &wire.Block{Hash: request.Hash, Data: data}, s.countMembers(key.folder))
+	s.cache.Add(key, &wire.Block{Hash: request.Hash, Data: data}, s.countMembers(key.Folder))
 	return &wire.Block{Data: data}, err
 }
 
@@ -72,7 +73,7 @@ func (s *Server) putQuietly(ctx context.Context, c *session, request *wire.PutBl
 		_, err = s.store(ctx, job, request.Blocks)
 	}
 	if err == nil {
-		s.cache.giveReceipts(request.Folder, c.device, hashesOf(request.Blocks))
+		s.receipts.give(request.Folder, c.device, hashesOf(request.Blocks))
 	}
 	return err
 }
@@ -81,7 +82,7 @@ func (s *Server) blocksFor(c *session) splicer.Blocks {
 	return splicer.Blocks{
 		MayRead: func(folder uint64) error { return s.permits(c.device, folder, wire.Permission_READ) },
 		Fetch: func(ctx context.Context, folder uint64, hash wire.Hash) (*wire.Block, error) {
-			return s.fetch(ctx, blockKey{folder: folder, hash: hash}, wire.BlockSize)
+			return s.fetch(ctx, cache.Key{Folder: folder, Hash: hash}, wire.BlockSize)
 		},
 	}
 }

@@ -9,6 +9,7 @@ import (
 
 	"vouch/internal/blockcodec"
 	"vouch/internal/gateway/admission"
+	"vouch/internal/gateway/cache"
 	"vouch/internal/gateway/window"
 	"vouch/internal/rpc"
 	"vouch/internal/wire"
@@ -187,8 +188,8 @@ func (s *Server) carry(ctx context.Context, _ *rpc.Conn, request *wire.Carry) (_
 func (s *Server) keepInline(folder uint64, blocks []*wire.Block) {
 	for _, block := range blocks {
 		if blockcodec.Check(block) == nil {
-			s.cache.addInline(folder, block)
-			s.relay.coming.End(blockKey{folder: folder, hash: wire.Hash(block.Hash)})
+			s.cache.AddInline(folder, block)
+			s.relay.coming.End(cache.Key{Folder: folder, Hash: wire.Hash(block.Hash)})
 		}
 	}
 }
@@ -196,9 +197,9 @@ func (s *Server) keepInline(folder uint64, blocks []*wire.Block) {
 // expect hears which content another gateway's commit may overtake.
 func (s *Server) expect(message *wire.Relay) {
 	for _, hash := range wire.SplitHashes(message.Coming) {
-		if key := (blockKey{folder: message.Folder, hash: hash}); message.Ended {
+		if key := (cache.Key{Folder: message.Folder, Hash: hash}); message.Ended {
 			s.relay.coming.End(key)
-		} else if s.cache.get(key) == nil {
+		} else if s.cache.Get(key) == nil {
 			s.relay.coming.Expect(key, comingPatience)
 		}
 	}

@@ -3,6 +3,7 @@ package gateway
 import (
 	"context"
 
+	"vouch/internal/gateway/cache"
 	"vouch/internal/gateway/regrant"
 	"vouch/internal/gateway/tracker"
 	"vouch/internal/identity"
@@ -103,8 +104,8 @@ func (s *Server) fillCache(ctx context.Context, conn *rpc.Conn, request *wire.Ca
 	} else if _, err := s.checkMember(ctx, request.Member); err != nil {
 		return nil, err
 	}
-	block, err := s.fetch(ctx, blockKey{folder: request.Member.Folder, hash: wire.Hash(request.Hash)}, int(min(request.Size, wire.BlockSize)))
-	block = s.cache.parts.Cut(block, request.Part)
+	block, err := s.fetch(ctx, cache.Key{Folder: request.Member.Folder, Hash: wire.Hash(request.Hash)}, int(min(request.Size, wire.BlockSize)))
+	block = s.cache.Parts.Cut(block, request.Part)
 	s.tracker.Count(s.meta.Map().Server(conn.Peer().Name).GetSite(), &wire.SiteTraffic{FromServers: uint64(len(block.GetData()))})
 	return block, err
 }

@@ -10,6 +10,7 @@ import (
 
 	"vouch/internal/blockcodec"
 	"vouch/internal/blocks/blockclient"
+	"vouch/internal/gateway/cache"
 	"vouch/internal/rpc"
 	"vouch/internal/wire"
 )
@@ -151,7 +152,7 @@ func (s *Server) restore(ctx context.Context, _ *rpc.Conn, wanted *wire.Wanted) 
 
 // atHand returns a block's bytes from the cache or a member here, or nil.
 func (s *Server) atHand(ctx context.Context, folder uint64, hash wire.Hash) []byte {
-	data, err := blockcodec.Decode(s.cache.get(blockKey{folder: folder, hash: hash}), nil)
+	data, err := blockcodec.Decode(s.cache.Get(cache.Key{Folder: folder, Hash: hash}), nil)
 	if err != nil {
 		block, _ := s.askMembers(ctx, &wire.GetBlockRequest{Folder: folder, Hash: hash[:]})
 		data, _ = blockcodec.Decode(block, nil)

@@ -12,6 +12,7 @@ import (
 	"vouch/internal/blockcodec"
 	"vouch/internal/blocks/blockclient"
 	"vouch/internal/blocks/layers"
+	"vouch/internal/gateway/cache"
 	"vouch/internal/gateway/window"
 	"vouch/internal/rpc"
 	"vouch/internal/wire"
@@ -40,9 +41,9 @@ func (s *Server) missing(ctx context.Context, c *session, request *wire.MissingR
 	}
 	for i, hash := range hashes {
 		job.lengths[hash] = int(lengths[i])
-		e.addStored(hash, s.cache.hasReceipt(folder, c.device, hash))
+		e.addStored(hash, s.receipts.has(folder, c.device, hash))
 	}
-	s.cache.giveReceipts(folder, c.device, e.receipted) // They last for as long as the device keeps asking.
+	s.receipts.give(folder, c.device, e.receipted) // They last for as long as the device keeps asking.
 	found, err := s.confirm(ctx, c.device, job, e)
 	if err != nil {
 		return nil, err
@@ -82,7 +83,7 @@ func (s *Server) put(ctx context.Context, c *session, request *wire.PutBlockRequ
 	}
 	s.relayPut(folder, request.Blocks)
 	hashes := hashesOf(request.Blocks)
-	s.cache.giveReceipts(folder, c.device, hashes)
+	s.receipts.give(folder, c.device, hashes)
 	// A small file goes inline with its update, so fetching it early would send it twice.
 	if request.Upload != 0 && len(hashes) == 1 && (request.Index > 0 || lengths[hashes[0]] > wire.MaxInlineBlockBytes) {
 		s.announce(&wire.Incoming{
@@ -203,8 +204,8 @@ func (job *storing) storeBatch(ctx context.Context, blocks []*wire.Block) error 
 		if data == nil {
 			continue
 		}
-		key := blockKey{folder: job.folder, hash: wire.Hash(block.Hash)}
-		s.cache.looks.note(key.hash, data)
+		key := cache.Key{Folder: job.folder, Hash: wire.Hash(block.Hash)}
+		s.looks.Note(key.Hash, data)
 		stored := blockclient.Decoded(block, data)
 		if job.proof != nil {
 			stored = job.proof.Shorten(ctx, job.epoch, stored, base)
@@ -214,9 +215,9 @@ func (job *storing) storeBatch(ctx context.Context, blocks []*wire.Block) error 
 			if len(block.Data) < rpc.RequestBytes(ctx)*3/4 {
 				block = block.CloneVT() // Or the cache would keep much more of the request alive than it counts.
 			}
-			s.cache.addInline(job.folder, block)
+			s.cache.AddInline(job.folder, block)
 		} else if block.Patch == nil {
-			s.cache.add(key, block, s.countMembers(job.folder))
+			s.cache.Add(key, block, s.countMembers(job.folder))
 		}
 	}
 	job.mu.Lock()

@@ -1,4 +1,5 @@
-package gateway
+// Package stopwatch asks members when a sample of saves became readable. The console joins the gateways' results into save-to-last.
+package stopwatch
 
 import (
 	"context"
@@ -8,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"vouch/internal/rpc"
 	"vouch/internal/wire"
 )
 
@@ -22,9 +24,14 @@ const (
 	offlineSave = 10 * time.Second
 )
 
-// stopwatch asks members when a sample of saves became readable. The console
-// joins the gateways' results into save-to-last. It is idle unless one asks.
-type stopwatch struct {
+// Member is a device's connection.
+type Member struct {
+	Conn  *rpc.Conn
+	Since time.Time
+}
+
+// Stopwatch is idle unless a console asks. The zero value is ready.
+type Stopwatch struct {
 	current atomic.Pointer[timingOrder]
 
 	mu      sync.Mutex
@@ -42,8 +49,8 @@ type timingResult struct {
 	ended time.Time
 }
 
-// order asks for one save in so many to be timed, unless that is zero, and returns the recent results.
-func (w *stopwatch) order(oneIn uint32) (recent []*wire.TimedSave) {
+// Order asks for one save in so many to be timed, unless that is zero, and returns the recent results.
+func (w *Stopwatch) Order(oneIn uint32) (recent []*wire.TimedSave) {
 	if oneIn == 0 {
 		return nil
 	}
@@ -57,8 +64,8 @@ func (w *stopwatch) order(oneIn uint32) (recent []*wire.TimedSave) {
 	return recent
 }
 
-// consider times whichever of the published revisions the order picks. The caller holds the shard's lock.
-func (w *stopwatch) consider(f *feed, revisions []*wire.Revision) {
+// Consider times whichever of a folder's published revisions the order picks. It calls list before it returns, if at all.
+func (w *Stopwatch) Consider(ctx context.Context, folder uint64, revisions []*wire.Revision, list func() []Member) {
 	order := w.current.Load()
 	if order == nil || time.Now().After(order.until) {
 		return
@@ -69,16 +76,12 @@ func (w *stopwatch) consider(f *feed, revisions []*wire.Revision) {
 		if !wrote || save%order.oneIn != 0 || !w.begin() {
 			continue
 		}
-		members := make([]*session, len(f.subscribers))
-		for i, sub := range f.subscribers {
-			members[i] = sub.session
-		}
-		request := &wire.AwaitRequest{Folder: f.folder, File: revision.File, Seq: revision.Seq}
-		go func() { w.end(timeSave(f.shard.server.life, save, request, members)) }()
+		members, request := list(), &wire.AwaitRequest{Folder: folder, File: revision.File, Seq: revision.Seq}
+		go func() { w.end(timeSave(ctx, save, request, members)) }()
 	}
 }
 
-func (w *stopwatch) begin() bool {
+func (w *Stopwatch) begin() bool {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	room := w.running+len(w.results) < mostTimed
@@ -88,7 +91,7 @@ func (w *stopwatch) begin() bool {
 	return room
 }
 
-func (w *stopwatch) end(timed *wire.TimedSave) {
+func (w *Stopwatch) end(timed *wire.TimedSave) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	w.running--
@@ -97,7 +100,7 @@ func (w *stopwatch) end(timed *wire.TimedSave) {
 
 // timeSave leaves out members that disconnect. Every answer takes one trip to get
 // here, the author's too, so those trips cancel out.
-func timeSave(ctx context.Context, save uint64, request *wire.AwaitRequest, members []*session) *wire.TimedSave {
+func timeSave(ctx context.Context, save uint64, request *wire.AwaitRequest, members []Member) *wire.TimedSave {
 	ctx, cancel := context.WithTimeout(ctx, longestTime)
 	defer cancel()
 	timed := &wire.TimedSave{Save: save}
@@ -105,7 +108,7 @@ func timeSave(ctx context.Context, save uint64, request *wire.AwaitRequest, memb
 	var asking sync.WaitGroup
 	for _, member := range members {
 		asking.Go(func() {
-			reply, err := wire.DeviceAwait.Do(ctx, member.conn, request)
+			reply, err := wire.DeviceAwait.Do(ctx, member.Conn, request)
 			mu.Lock()
 			defer mu.Unlock()
 			now := time.Now()
@@ -113,7 +116,7 @@ func timeSave(ctx context.Context, save uint64, request *wire.AwaitRequest, memb
 			case err != nil && ctx.Err() == nil:
 			case saved.Equal(now):
 				timed.LastNs = now.UnixNano()
-			case member.since.Sub(saved) < offlineSave:
+			case member.Since.Sub(saved) < offlineSave:
 				timed.SavedNs = saved.UnixNano()
 			}
 		})
