@@ -25,6 +25,7 @@ type ballot struct {
 	first             *peer // With a good copy.
 	apart             bool  // A good copy is outside its zone.
 	noRoom            bool  // A server's reserve turned it away.
+	twoDo             bool  // No third zone can take a copy, so repair makes that one.
 	weight            int
 }
 
@@ -86,7 +87,7 @@ func (p *poll) choose(b *ballot) *peer {
 		}
 	}
 	if hopes >= placement.Copies+hedge || len(b.unasked) == 0 ||
-		hopes >= placement.Quorum && !p.overdue && p.spares != nil && p.spares(b.unasked[0]) {
+		hopes >= placement.Quorum && !p.overdue && (b.twoDo || p.spares != nil && p.spares(b.unasked[0])) {
 		return nil
 	}
 	return b.unasked[0]

@@ -3,6 +3,7 @@ package blockclient
 import (
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"vouch/internal/blocks/placement"
@@ -29,7 +30,8 @@ func (c *Client) Put(ctx context.Context, folder, epoch uint64, blocks ...Block)
 		partition := placement.PartitionOf(block.Hash)
 		servers := layout.WritableWhile(partition, func(server *wire.Server) bool { return !c.peer(server).down() })
 		ranked := c.rank(servers)
-		p.ballots[i] = ballot{unasked: nearQuorum(ranked, p.zoned, farAmong(ranked)), lastResorts: c.rank(layout.LastResorts(partition)), weight: weight(block.Data)}
+		twoDo := p.zoned && lacksAZone(ranked, layout.Homes(partition))
+		p.ballots[i] = ballot{twoDo: twoDo, unasked: nearQuorum(ranked, p.zoned, farAmong(ranked)), lastResorts: c.rank(layout.LastResorts(partition)), weight: weight(block.Data)}
 		if isLarge(block.Data) {
 			// Weighing a whole batch, it is given a question of its own.
 			p.ballots[i].weight = max(p.ballots[i].weight, smallBatchBytes)
@@ -67,6 +69,13 @@ func (c *Client) Put(ctx context.Context, folder, epoch uint64, blocks ...Block)
 	}
 	moving.succeeded(sent)
 	return nil
+}
+
+// lacksAZone reports that the third copy would go to a stand-in in the zone of another. The zones that remain
+// carry half as much again as it is, and older blocks have only two copies too.
+func lacksAZone(ranked []*peer, homes []*wire.Server) bool {
+	return len(ranked) > placement.Copies && !slices.ContainsFunc(homes, ranked[2].is) &&
+		(ranked[2].at.zone == ranked[0].at.zone || ranked[2].at.zone == ranked[1].at.zone)
 }
 
 // store sends plain bytes until the server has said on this connection that it takes compressed ones.

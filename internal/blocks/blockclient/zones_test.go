@@ -127,3 +127,21 @@ func TestACrawlingLinkBetweenZonesCarriesOneCopy(t *testing.T) {
 		servers.mu.Unlock()
 	}
 }
+
+func TestAStandInIsSentACopyOnlyIfItAddsAZone(t *testing.T) {
+	block := numbered(1, 100)
+	for down, want := range map[int]int{1: 3, 2: 2} {
+		client, servers := startHolders(t, block, "aaaaaa", "p", "q", "r", "p", "q", "r")
+		order := client.Layout().Order(placement.PartitionOf(block.Hash))
+		for _, server := range []*wire.Server{order[2], order[5]}[:down] {
+			client.peer(server).failedAt.Store(new(time.Now().Add(time.Hour)))
+		}
+		require.NoError(t, client.Put(t.Context(), 1, 5, block))
+		for _, server := range order {
+			eventually(t, func() bool { return client.peer(server).small.calls.Load() == 0 })
+		}
+		servers.mu.Lock()
+		require.Equal(t, want, strings.Count(string(servers.states), "g"))
+		servers.mu.Unlock()
+	}
+}

@@ -37,6 +37,11 @@ func plan(layout *placement.Layout, order []*wire.Server, good map[string]bool, 
 	return fetch, owe
 }
 
+// crowds reports that a block is safe already, and that the servers about to fetch it would add no zone.
+func crowds(layout *placement.Layout, have, fetch []*wire.Server) bool {
+	return layout.Zoned() && layout.Safe(have) && placement.CountZones(slices.Concat(have, fetch)) == placement.CountZones(have)
+}
+
 // second picks, from those about to fetch a block, the one that gives it a second zone or at least a second copy.
 // It returns nil if all their copies are spare.
 func second(layout *placement.Layout, have, fetch []*wire.Server) *wire.Server {

@@ -154,7 +154,11 @@ func (r round) spread(ctx context.Context, blocks []*block) {
 			counted := b.counted()
 			order := r.layout.WritableWhile(b.partition(), func(s *wire.Server) bool { return counted[s.Name] || untried(s) })
 			fetch, owe := plan(r.layout, order, counted, untried)
-			switch urgent := second(r.layout, holders(order, counted), fetch); {
+			have := holders(order, counted)
+			if home := r.expectedHome(b, counted); home != nil && crowds(r.layout, have, fetch) {
+				fetch, owe = nil, []*wire.Server{home}
+			}
+			switch urgent := second(r.layout, have, fetch); {
 			case len(fetch) == 0:
 				r.leave(b, owe)
 				continue
@@ -172,6 +176,20 @@ func (r round) spread(ctx context.Context, blocks []*block) {
 		r.fetch(ctx, spare, true)
 		blocks = again
 	}
+}
+
+// expectedHome returns the only home that lacks a block, if that is away and still waited for. A sweep follows when it no longer is.
+func (r round) expectedHome(b *block, counted map[string]bool) *wire.Server {
+	lacking := slices.DeleteFunc(slices.Clone(r.layout.Homes(b.partition())), func(s *wire.Server) bool { return counted[s.Name] })
+	if len(lacking) != 1 {
+		return nil
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if p := r.peer(lacking[0].Name); p.up || p.replaced {
+		return nil
+	}
+	return lacking[0]
 }
 
 func (r round) fetch(ctx context.Context, fetches errands, spare bool) {

@@ -185,3 +185,26 @@ func TestCopiesThatSpellingsPutInOneZoneAreSpreadOnceAfterAnUpgrade(t *testing.T
 	restart()
 	require.Zero(t, s.probed)
 }
+
+func TestAZoneThatIsAwayIsWaitedForBeforeOthersStandIn(t *testing.T) {
+	for _, returns := range []bool{true, false} {
+		s := newZonedScene(t, "xxyyzz")
+		s.down["e"], s.down["f"] = true, true
+		s.store(100)
+		s.work()
+		for _, key := range s.localKeys() {
+			require.Len(t, s.othersWith(key), 1)
+		}
+		s.requireOutside("x", s.localKeys())
+
+		if returns {
+			clear(s.down)
+			s.work()
+		} else {
+			s.lose("ef")
+		}
+		for _, key := range s.localKeys() {
+			require.Len(t, s.othersWith(key), 2)
+		}
+	}
+}
