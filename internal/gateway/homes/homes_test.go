@@ -42,7 +42,7 @@ func TestMembersAreDealtEvenlyAmongAHomeForEvery13(t *testing.T) {
 	for members, width := range map[uint32]int{1: 1, 13: 1, 52: 4, 260: 20, 960: 24} {
 		at := map[string]int{}
 		for position := range members {
-			at[Choose(table, []*wire.MemberCount{{Folder: 7, Members: members, Position: position}}).Addresses[7]]++
+			at[new(Chooser).Choose(table, []*wire.MemberCount{{Folder: 7, Members: members, Position: position}}).Addresses[7]]++
 		}
 		require.Equal(t, slices.Repeat([]int{int(members) / width}, width), slices.Collect(maps.Values(at)))
 	}
@@ -50,17 +50,17 @@ func TestMembersAreDealtEvenlyAmongAHomeForEvery13(t *testing.T) {
 
 func TestADeviceIsGivenFewConnections(t *testing.T) {
 	table := &wire.HomeTable{Gateways: addresses(24), Placed: map[uint64]*wire.Placed{200: {Homes: []string{"busy"}}}}
-	chosen := Choose(table, []*wire.MemberCount{{Folder: 1, Members: 1000}, {Folder: 2, Members: 3}}).Addresses
+	chosen := new(Chooser).Choose(table, []*wire.MemberCount{{Folder: 1, Members: 1000}, {Folder: 2, Members: 3}}).Addresses
 	require.Equal(t, chosen[2], chosen[1], "a crowded folder shares a connection")
 
 	var counts []*wire.MemberCount
 	for folder := range uint64(200) {
 		counts = append(counts, &wire.MemberCount{Folder: folder + 1, Members: 3})
 	}
-	chosen = Choose(table, counts).Addresses
+	chosen = new(Chooser).Choose(table, counts).Addresses
 	require.Len(t, slices.Compact(slices.Sorted(maps.Values(chosen))), MostConnections)
 	require.Equal(t, "busy", chosen[200])
-	require.Empty(t, Choose(nil, counts).Addresses)
+	require.Empty(t, new(Chooser).Choose(nil, counts).Addresses)
 }
 
 // cluster is a planner whose gateways report what a test says.
@@ -179,7 +179,7 @@ func TestASlowGatewayKeepsAShareOfItsFoldersAndTheRestGoToTheirStandbys(t *testi
 	var kept, moved int
 	for folder := range uint64(24_000) {
 		counts := []*wire.MemberCount{{Folder: folder, Members: 3}}
-		was, is := Choose(before, counts), Choose(c.table, counts).Addresses[folder]
+		was, is := new(Chooser).Choose(before, counts), new(Chooser).Choose(c.table, counts).Addresses[folder]
 		if was.Addresses[folder] != is {
 			require.Equal(t, []string{slow, is}, []string{was.Addresses[folder], was.Standbys[folder]})
 			moved++
@@ -261,7 +261,7 @@ func TestAFailedZonesFoldersGoToTheStandbysThatTheirMembersKnew(t *testing.T) {
 	heirs := map[string]int{}
 	for folder := range uint64(9600) {
 		counts := []*wire.MemberCount{{Folder: folder, Members: []uint32{3, 12, 50}[folder%3], Position: uint32(folder)}}
-		was, is := Choose(before, counts), Choose(c.table, counts).Addresses[folder]
+		was, is := new(Chooser).Choose(before, counts), new(Chooser).Choose(c.table, counts).Addresses[folder]
 		home, standby := was.Addresses[folder], was.Standbys[folder]
 		require.NotEqual(t, c.zones[home], c.zones[standby])
 		if c.zones[home] == "2" {
@@ -344,15 +344,26 @@ func TestMembersOfOtherHomesStayWhenAGatewayLeaves(t *testing.T) {
 		for folder := range uint64(500) {
 			for position := range uint32(leastWidth(int(members))) {
 				counts := []*wire.MemberCount{{Folder: folder, Members: members, Position: position}}
-				was := Choose(before, counts).Addresses[folder]
+				was := new(Chooser).Choose(before, counts).Addresses[folder]
 				if was == all[0] {
 					must++
 				}
-				if was != Choose(after, counts).Addresses[folder] {
+				if was != new(Chooser).Choose(after, counts).Addresses[folder] {
 					moved++
 				}
 			}
 		}
 		require.Less(t, moved, must*5/4, "in folders of %d", members)
+	}
+}
+
+func TestAChooserForgetsWhatAnotherTableOrSizeDrew(t *testing.T) {
+	var shared Chooser
+	for _, gateways := range [][]string{{"a", "b", "c"}, {"d", "e", "f"}} {
+		table := &wire.HomeTable{Gateways: gateways}
+		for position := range uint32(60) {
+			counts := []*wire.MemberCount{{Folder: 7, Members: position + 1, Position: position}}
+			require.Equal(t, new(Chooser).Choose(table, counts).Addresses, shared.Choose(table, counts).Addresses)
+		}
 	}
 }

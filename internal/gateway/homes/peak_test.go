@@ -52,7 +52,7 @@ func (s *studio) tell() {
 		if !differs(counts) {
 			continue
 		}
-		chosen := Choose(s.table, counts).Addresses
+		chosen := new(Chooser).Choose(s.table, counts).Addresses
 		for folder, home := range chosen {
 			if old := s.homes[device][folder]; old != home {
 				s.moves++

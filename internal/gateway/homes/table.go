@@ -29,15 +29,39 @@ const (
 	whole = 8
 )
 
+// Chooser draws each folder's homes only once, for as long as it is given the same table. The zero value is ready.
+type Chooser struct {
+	table *wire.HomeTable
+	drawn map[sizedFolder][]string
+}
+
+type sizedFolder struct {
+	id      uint64
+	members uint32
+}
+
+func (c *Chooser) homesOf(table *wire.HomeTable, count *wire.MemberCount) []string {
+	if c.table != table {
+		c.table, c.drawn = table, map[sizedFolder][]string{}
+	}
+	folder := sizedFolder{count.Folder, count.Members}
+	homes, known := c.drawn[folder]
+	if !known {
+		homes = Of(table, count.Folder, int(count.Members))
+		c.drawn[folder] = homes
+	}
+	return homes
+}
+
 // Choose gives a device one home for each of its folders, and its standby. Past MostConnections, the rest have none.
-func Choose(table *wire.HomeTable, counts []*wire.MemberCount) *wire.Homes {
+func (c *Chooser) Choose(table *wire.HomeTable, counts []*wire.MemberCount) *wire.Homes {
 	chosen := &wire.Homes{Addresses: map[uint64]string{}, Standbys: map[uint64]string{}}
 	if len(table.GetGateways()) == 0 {
 		return chosen
 	}
 	var connections, standbys []string
 	for _, count := range inOrderOfNeed(table, counts) {
-		homes := Of(table, count.Folder, int(count.Members))
+		homes := c.homesOf(table, count)
 		home := homes[int(count.Position)%len(homes)]
 		next := standby(table, count.Folder, home)
 		if count.Members >= crowd {
