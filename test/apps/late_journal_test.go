@@ -1,6 +1,8 @@
 package apps
 
 import (
+	"errors"
+	"fmt"
 	"maps"
 	"os"
 	"path/filepath"
@@ -9,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"vouch/internal/testbed"
+	"vouch/internal/testbed/known"
 )
 
 func TestADatabaseThatIsCopiedInMidTransactionWaitsForItsJournalHoweverLate(t *testing.T) {
@@ -86,4 +89,18 @@ func TestADatabaseInMidTransactionIsHeldFromAContainersOwnDisk(t *testing.T) {
 	bed.Sync()
 	require.Len(t, contents(t, b), 1)
 	require.Equal(t, 1, a.Status().Held)
+}
+
+func TestADatabaseInMidTransactionIsHeldFromAnotherFUSEMount(t *testing.T) {
+	need(t, "sqlite3")
+	bed, a, b := pair(t)
+	b.Write(".vouchignore", "/source\n")
+	sql(t, b, `mkdir source; fill $OUTSIDE/db delete; crash $OUTSIDE/db; cp $OUTSIDE/db* source`)
+	sh(t, a, fmt.Sprintf("cp %q .", b.Path("source/db")))
+	bed.Sync()
+	var fault error
+	if _, hasLeft := contents(t, b)["db"]; hasLeft && markOn(b, "db") == "" {
+		fault = errors.New("half a transaction has left, unmarked")
+	}
+	known.Fails(t, "half a transaction", fault)
 }

@@ -43,11 +43,7 @@ func TestAForeignLogMarksNoDatabaseAfterARestart(t *testing.T) {
 	bed.Sync()
 	a.Run("discard", a.Path("db")).OK()
 	bed.Sync()
-	var fault error
-	if mark := markOn(b, "db"); mark != "" {
-		fault = errors.New(mark)
-	}
-	known.Fails(t, "before its SQLite journal came", fault)
+	require.Empty(t, markOn(b, "db"))
 }
 
 // The kernel moves a cached directory only if it can lock the old parent at once, and repeats an open just once.

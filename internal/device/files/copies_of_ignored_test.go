@@ -146,6 +146,25 @@ func TestWhatIsBuiltOrBlankedInStepsLeavesInNone(t *testing.T) {
 	}
 }
 
+func TestATypedPipelinesWorkingCopyStaysThoughItsReaderEndedBeforeARestart(t *testing.T) {
+	inBubble(t, func(t *testing.T, s *servers) {
+		a, b := withSecrets(s)
+		prompt := a.shell()
+		reader, writer, later := prompt.tool("cat"), prompt.tool("sort"), prompt.tool("sort")
+		for member, leader := range map[*member]*member{prompt: prompt, reader: reader, writer: reader, later: later} {
+			groups.Store(member.process, leader.process)
+		}
+		reader.read("a.key")
+		reader.exit()
+		a.crash()
+		a.as(writer.process).write("tmp", "secret")
+		a.as(later.process).write("temp", "work")
+		time.Sleep(time.Minute)
+		requireNoLeak(a, b)
+		require.Equal(t, "work", b.read("temp"))
+	})
+}
+
 func TestARewriteOfAnIgnoredFileOutlastsARestart(t *testing.T) {
 	for way, end := range map[string]func(*member){"a stop": (*member).stop, "a kill": (*member).kill} {
 		t.Run(way, func(t *testing.T) {

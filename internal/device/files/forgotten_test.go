@@ -141,7 +141,7 @@ func TestAMarkerFromBeforeARestartIsMarkedIfItsDataFailsLate(t *testing.T) {
 }
 
 func TestTakingTurnsOutlastsARestart(t *testing.T) {
-	eachWay(t, "a needless mark or copy", func(_ *testing.T, s *servers, restarts bool) bool {
+	inBubble(t, func(t *testing.T, s *servers) {
 		members, editors := []*member{s.join("a"), s.join("b")}, []*member{}
 		for _, m := range members {
 			editors = append(editors, m.as(newEditor()))
@@ -150,16 +150,15 @@ func TestTakingTurnsOutlastsARestart(t *testing.T) {
 		settle(members...)
 		for turn := range 4 {
 			m, editor := members[turn%2], editors[turn%2]
-			if restarts {
-				m.startAgain()
-				editor.Core = m.Core
-			}
+			m.startAgain()
+			editor.Core = m.Core
 			editor.read("scene.blend")
 			editor.write("scene.blend@", fmt.Sprint("turn ", turn))
 			editor.play("mv scene.blend scene.blend1;mv scene.blend@ scene.blend;s")
 			settle(members[0], members[1], members[0])
 		}
-		return len(requireSame(members...)) != 2 || slices.ContainsFunc(s.revisions(), func(r *wire.Revision) bool { return r.Doubt.GetUnread() })
+		require.Len(t, requireSame(members...), 2)
+		require.False(t, slices.ContainsFunc(s.revisions(), func(r *wire.Revision) bool { return r.Doubt.GetUnread() }))
 	})
 }
 

@@ -24,7 +24,7 @@ func (c *Core) keepMisgivings(n *node, reasons []string) {
 
 // noteLateJournal takes any file, which may be the journal of a database that has left without it.
 func (c *Core) noteLateJournal(journal *file) {
-	if owner := c.own(c.journals.LeftWithout(journal.view())); owner != nil && c.copies.MayBeOne(owner.inode()) {
+	if owner := c.own(c.journals.LeftWithout(journal.view())); owner != nil && c.intent.MayBeCopied(owner.inode()) {
 		c.markDoubt(owner, held.LeftItsJournal)
 	}
 }

@@ -102,7 +102,7 @@ func (c *Core) hasHotJournal(n *node) bool {
 
 // noteFinished runs as a draft becomes a save.
 func (c *Core) noteFinished(n *node, w *work, version *content.Version, stored *entry.Stored) {
-	if c.copies.NoteMaker(n.inode, w.Recovery == entry.Recovery_JOURNALED); w.Recovery == entry.Recovery_UNRECOVERABLE && w.Held == "" {
+	if c.intent.NoteMaker(n.inode, w.Recovery == entry.Recovery_JOURNALED); w.Recovery == entry.Recovery_UNRECOVERABLE && w.Held == "" {
 		read := func(p []byte, offset int64) (int, error) { return version.ReadAt(withoutFetch(c.ctx), p, offset) }
 		saved := &database.File{Bytes: database.ReaderFunc(read), Size: int64(stored.Content.Size), Inode: n.inode}
 		c.copies.NoteSave(saved, w.Opener, c.cfg.Stopwatch())

@@ -195,6 +195,7 @@ var (
 	lastProcess atomic.Uint32
 	parents     sync.Map
 	forks       sync.Map
+	groups      sync.Map
 	ended       sync.Map // Editors that have.
 )
 
@@ -233,10 +234,11 @@ func (editors) Describe(p files.Process) (files.ProcessInfo, bool) {
 	parent, _ := parents.LoadOrStore(p, files.Process(0))
 	_, hasEnded := ended.Load(p)
 	_, isFork := forks.Load(p)
+	group, _ := groups.LoadOrStore(p, files.Process(0))
 	command := editors{}.Watch(p).Status().Command
 	return files.ProcessInfo{
 		Stamp: uint64(p), Started: uint64(p), Parent: parent.(files.Process), IsShell: command.IsShell(), IsVersionControl: command.Name == "git", Copies: command.Name == "cp",
-		IsFork: isFork,
+		IsFork: isFork, Group: group.(files.Process),
 	}, p >= firstEditor && !hasEnded
 }
 

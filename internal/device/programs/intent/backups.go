@@ -3,6 +3,8 @@ package intent
 import (
 	"strings"
 
+	"github.com/zeebo/xxh3"
+
 	"vouch/internal/device/rules/entry"
 	"vouch/internal/device/rules/seen"
 	"vouch/internal/device/rules/settle"
@@ -12,29 +14,26 @@ import (
 
 // A backup that only holds an earlier revision of its original is nothing new to a program that has read the latest, and makes that the backup.
 
-// maxOutdated revisions are remembered. A forgotten one costs a mark or a conflict copy.
-const maxOutdated = 16384
-
-// outdated is content that sync has taken from some name in a directory.
-type outdated struct {
-	directory tree.Key
-	content   seen.Sum
+// outdated is the fact that sync has taken some content from a name.
+func outdated(directory tree.Key, name string, content seen.Sum) uint64 {
+	return xxh3.HashStringSeed(name, directory.Folder.Id^directory.ID^uint64(content))
 }
 
 func (j *Judge) noteOutdated(e tree.File) {
 	if e.Place != nil && e.Saved.GetContent().GetSize() > 0 {
-		j.outdated.Add(outdated{e.Folder.Key(e.Place.Directory), entry.SumOf(e.Saved.Content)}, string(e.Place.Name))
+		j.seen.Note(outdated(e.Folder.Key(e.Place.Directory), string(e.Place.Name), entry.SumOf(e.Saved.Content)), true)
 	}
 }
 
 // originalOf returns the file beside a place of which old is an outdated backup, if a program has read that. Otherwise it is none.
 func (j *Judge) originalOf(program *seen.Program, old tree.File, place *wire.Place) tree.File {
-	name, ok := j.outdated.Peek(outdated{old.Folder.Key(place.Directory), entry.SumOf(old.Saved.GetContent())})
-	if !ok || !settle.NamesBackupOf(name, string(place.Name)) {
-		return tree.File{}
-	}
-	if original := j.core.At(old.Folder, tree.PlaceIn(place.Directory, name)); original.GetSaved() != nil && program.Holds(j.TargetOf(original)) {
-		return original
+	directory, content, backup := old.Folder.Key(place.Directory), entry.SumOf(old.Saved.GetContent()), string(place.Name)
+	for end := range len(backup) {
+		if name := backup[:end]; j.seen.IsNoted(outdated(directory, name, content)) && settle.NamesBackupOf(name, backup) {
+			if original := j.core.At(old.Folder, tree.PlaceIn(place.Directory, name)); original.GetSaved() != nil && program.Holds(j.TargetOf(original)) {
+				return original
+			}
+		}
 	}
 	return tree.File{}
 }

@@ -100,7 +100,6 @@ type Judge struct {
 	office
 	jobs
 	hosting
-	outdated *simplelru.LRU[outdated, string] // With that name.
 	misled   finished.Errors
 	consumed Inputs
 }
@@ -109,7 +108,7 @@ type Judge struct {
 func New(cfg Config) *Judge {
 	j := &Judge{cfg: cfg, core: cfg.Core, rules: cfg.Rules, privacy: newPrivacy(), office: newOffice(), jobs: newJobs(), hosting: newHosting(cfg), misled: finished.Errors{}}
 	j.outputs = outputs.New(cfg.Core)
-	j.taint, j.outdated = j.newTaint(), newLRU[outdated, string](maxOutdated)
+	j.taint = j.newTaint()
 	j.consumed = Inputs{Host: cfg.Core, Index: cfg.Index, Table: cfg.Tables.Consumed, Remote: cfg.Remote}
 	return j
 }

@@ -53,7 +53,9 @@ func (j *Judge) recallSources() {
 		files := program.PrivateReadings()
 		for _, f := range j.core.Folders() {
 			for o := range program.Openings {
-				if o.Folder == f.Id {
+				if o.Folder == f.Id && o.Job != 0 {
+					j.sources.NoteOfJob(o.Job, f.Key(o.Directory), true)
+				} else if o.Folder == f.Id {
 					j.sources.NoteUnnamed(program, f.Key(o.Directory), o.IsJobs)
 				}
 			}

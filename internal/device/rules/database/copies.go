@@ -24,27 +24,15 @@ type arrival[P any] struct {
 // by inode, since they may have temporary names.
 type Copies[P comparable] struct {
 	settling *simplelru.LRU[uint64, arrival[P]]
-	copiers  *simplelru.LRU[P, time.Time]     // When each last wrote to a new file.
-	madeHere *simplelru.LRU[uint64, struct{}] // Those that SQLite saved last, which can have left no journal behind.
+	copiers  *simplelru.LRU[P, time.Time] // When each last wrote to a new file.
 }
 
 // NewCopies returns an empty set.
 func NewCopies[P comparable]() Copies[P] {
 	settling, _ := simplelru.NewLRU[uint64, arrival[P]](maxCopies, nil)
 	copiers, _ := simplelru.NewLRU[P, time.Time](maxCopies, nil)
-	madeHere, _ := simplelru.NewLRU[uint64, struct{}](maxCopies, nil)
-	return Copies[P]{settling, copiers, madeHere}
+	return Copies[P]{settling, copiers}
 }
-
-// NoteMaker takes each save.
-func (c Copies[P]) NoteMaker(inode uint64, isSQLite bool) {
-	if c.madeHere.Remove(inode); isSQLite {
-		c.madeHere.Add(inode, struct{}{})
-	}
-}
-
-// MayBeOne is false only of a database that SQLite is known to have saved last.
-func (c Copies[P]) MayBeOne(inode uint64) bool { return !c.madeHere.Contains(inode) }
 
 // NoteSave takes a file that no journal covered, and keeps it if a journal may yet follow it.
 func (c Copies[P]) NoteSave(f *File, by P, now time.Time) {

@@ -35,6 +35,7 @@ func (p *Program) PrivateReadings() (files []uint64) {
 type Opening struct {
 	Folder, Directory uint64
 	IsJobs            bool
+	Job               uint64 // Set for a job that the program, a shell, only started. Its head may end before the rest.
 }
 
 // OpenPrivate records one.
@@ -43,10 +44,16 @@ func (p *Program) OpenPrivate(folder, directory uint64) {
 	for head.parent != nil && head.isInJobOf(head.parent) {
 		head = head.parent
 	}
-	for _, q := range []*Program{p, head} {
-		if o := (Opening{folder, directory, q != p}); q.addOpening(o) {
-			p.table.log(q.openingEntry(o))
-		}
+	p.noteOpening(Opening{Folder: folder, Directory: directory})
+	head.noteOpening(Opening{Folder: folder, Directory: directory, IsJobs: head != p})
+	if head.parent.IsShell() && p.Job() != 0 {
+		head.parent.noteOpening(Opening{folder, directory, true, p.Job()})
+	}
+}
+
+func (p *Program) noteOpening(o Opening) {
+	if p.addOpening(o) {
+		p.table.log(p.openingEntry(o))
 	}
 }
 
@@ -64,7 +71,7 @@ func (p *Program) addOpening(o Opening) (isNew bool) {
 func (p *Program) Openings(yield func(Opening) bool) { maps.Keys(p.openings)(yield) }
 
 func (p *Program) openingEntry(o Opening) Entry {
-	e := Entry{Process: p.process, Stamp: p.info.Stamp, Kind: ofOpening, Record: Record{Path: o.Folder, File: o.Directory}}
+	e := Entry{Process: p.process, Stamp: p.info.Stamp, Kind: ofOpening, Record: Record{Path: o.Folder, File: o.Directory, RevisionOf: o.Job}}
 	if o.IsJobs {
 		e.Source = ByChild
 	}

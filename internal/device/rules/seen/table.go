@@ -79,6 +79,7 @@ type Table struct {
 	unlogged   map[uint64]bool                      // The paths whose misses the log lacks, and whether it has earlier ones.
 	readings   *simplelru.LRU[uint64, pathReadings] // By path.
 	copiers    *simplelru.LRU[uint64, []reading]    // By file.
+	notes      *simplelru.LRU[uint64, struct{}]
 	savers     *simplelru.LRU[Sum, saver]
 	left       *simplelru.LRU[uint64, origin] // By path, and by file.
 	missedLeft map[uint64]origin              // Those that have made way there, while a running program has yet to read them.
@@ -97,6 +98,7 @@ func NewTable(describe func(Process) (ProcessInfo, bool), now func() int64, log 
 		ownSaves: ownSaves, ways: ways, misses: misses, readings: readings, copiers: copiers, savers: savers, missedLeft: map[uint64]origin{},
 		unlogged: map[uint64]bool{},
 	}
+	t.notes, _ = simplelru.NewLRU[uint64, struct{}](maxNotes, nil)
 	t.left, _ = simplelru.NewLRU(2*maxOwnSaves, t.keepIfMissed)
 	return t
 }
@@ -218,10 +220,12 @@ const (
 	ofCopy
 	// ofRollback has in Gaps.Reads when the state last went back.
 	ofRollback
-	// ofOpening is a process's Opening: its folder in Path, its directory in File, and ByChild if that was its job's.
+	// ofOpening is a process's Opening: its folder in Path, its directory in File, its job in RevisionOf, and ByChild if that was its job's.
 	ofOpening
 	// ofMiss has a miss's times in Gaps and RevisionOf, its pause in File, and ByReading if it was repeated. With no process, it ends all of Path's.
 	ofMiss
+	// ofNote has a fact in Path, and in File whether it holds.
+	ofNote
 )
 
 func (p *Program) gapsEntry() Entry {
@@ -254,7 +258,7 @@ func (t *Table) Load(entries []Entry) {
 		switch p := t.find(e.Process, maxAncestors); {
 		case !p.is(ProcessInfo{Stamp: e.Stamp}, p.info.Stamp != gone):
 		case e.Kind == ofOpening:
-			p.addOpening(Opening{e.Path, e.File, e.Source == ByChild})
+			p.addOpening(Opening{e.Path, e.File, e.Source == ByChild, e.RevisionOf})
 		case e.Kind == ofMiss:
 			p.loadMiss(e)
 		case e.Path != 0:
@@ -275,6 +279,8 @@ func (t *Table) loadOwn(e Entry) {
 		t.wentBack = min(e.Gaps.Reads, t.now())
 	case e.Kind == ofMiss:
 		t.misses.Remove(e.Path)
+	case e.Kind == ofNote:
+		t.loadNote(e)
 	case e.Kind == ofCopy:
 		t.loadCopy(e)
 	case e.Path != 0:
@@ -330,6 +336,9 @@ func (t *Table) Entries() (entries []Entry) {
 		if all, _ := t.readings.Peek(path); all.now.copied.reader != nil {
 			entries = append(entries, copyEntry(path, all.now.copied))
 		}
+	}
+	for _, fact := range t.notes.Keys() {
+		entries = append(entries, noteEntry(fact, true))
 	}
 	for _, file := range t.ownSaves.Keys() {
 		saved, _ := t.ownSaves.Peek(file)

@@ -121,8 +121,14 @@ func (s *Sources[Program, Directory]) NoteUnnamed(p Program, in Directory, isJob
 		s.add(from{program: p})
 		s.add(from{program: p, directory: in})
 	}
-	if job := p.Job(); job != 0 {
-		if s.add(from{job: job, directory: in}); isJobs || !p.IsShell() {
+	s.NoteOfJob(p.Job(), in, isJobs || !p.IsShell())
+}
+
+// NoteOfJob is that where only the job is known. byCommand says that the program was no shell.
+func (s *Sources[Program, Directory]) NoteOfJob(job uint64, in Directory, byCommand bool) {
+	type from = source[Program, Directory]
+	if job != 0 {
+		if s.add(from{job: job, directory: in}); byCommand {
 			s.add(from{job: job, byCommand: true})
 		}
 	}
