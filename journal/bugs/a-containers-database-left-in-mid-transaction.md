@@ -5,4 +5,4 @@
 - **Fix:** otherwise it looks beneath the copier's root. It opens that and the copier's mount namespace during the write, since the container may end before the look.
 - **Rejected:** marking each database whose source cannot be inspected, which is every healthy copy from a container too.
 - **Left:** a source on FUSE, as under `fuse-overlayfs`, which could lead back to the client's own mount.
-- **Test:** `TestADatabaseInMidTransactionIsHeldFromAContainersOwnDisk`.
+- **Test:** `TestADatabaseInMidTransactionIsHeldFromAContainersOwnDisk`. `TestADatabaseInMidTransactionIsHeldFromAnotherFUSEMount` is marked.

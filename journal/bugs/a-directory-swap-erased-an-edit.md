@@ -11,11 +11,20 @@
 - **Cost:** one more table in memory, of up to 16,384 files.
 - **Test:** `TestAJobDeletesOnlyWhatItHasCopiedWhereverItHasMovedThat`, with five healthy jobs, and `issues/directory-swaps`.
 
+## By the swap itself
+
+That left separate commands, other copiers such as `copytree` and `cp -al`, a `diff` before the swap, a file that a colleague had added, and a successor that was held.
+Each hid the copy in another way, so the rule that ended all five asks nothing about programs (`intent/swaps.go`). A directory that was made here, and is renamed into another's place, is that one's successor.
+For an hour, deleting a file beneath the old one is undone once if it is a colleague's that came after the successor was made and differs there, or if the new file at its path is held.
+
+- **Healthy twins, which stand:** an edit from before the successor was made, a spool that an empty directory replaces, and a directory that is only moved away.
+- **Cost:** whoever merges a colleague's edit by hand, or goes back to an older copy on purpose, deletes the old directory twice. Each directory that is made here stores its time, in 10 bytes.
+- **Weighed:** excusing a file that has been read since. `diff -r | wc` reads it, and tells nobody what it says.
+- **Wrong at first:** dating a directory by its ctime, which `mkdir` does not store and `chmod` moves. Its time of arrival would have made its files look new to programs that had searched for them.
+- **Test:** `TestADirectorySwapSparesWhatItsSuccessorNeverHad`.
+
 ## Still open
 
-Each has a marked script there. That test also shows an older fault, with a client that is not root: a job that has made a backup stays stale though it reads the file through a pipe.
-
-- **Separate commands.** Typed at a prompt, the copy and the deletion are two jobs, and so they are after a restart of the client. Letting any old copy undo any deletion would bring back what people delete after a backup.
-- **Other copiers.** Python's `copytree` in a child and `cp -al` are not seen to copy. A file that a colleague adds was never read, so it goes too.
-- **A check before the swap,** such as `diff -r site site.new | wc -l`, counts as a reading of the edit.
-- **A held file.** If `site.new/page` is held, the swap deletes the good page for everyone, and its successor never comes. The two are different files, and the directory's move has left before the deletion, so nothing ties them. A fix must keep the path that each moved file has left. Not tried.
+- **Deleting first,** as in `rm -r site; mv site.new site`, by another job than the one that copied. Nothing has shown a successor when the deletion leaves. Letting any old copy undo any deletion would bring back what people delete after a backup.
+- A restart of the client between the swap and the deletion forgets the successor.
+- With a client that is not root, a job that has made a backup stays stale though it reads the file through a pipe.

@@ -6,6 +6,6 @@
 - **Fix:** a program that has read a file may move it over one whose name begins with the same, and which holds exactly what sync has replaced there. It may delete that first, as Blender does, if its next save is ready beside it. An edited backup is protected as before.
 - **What failed:** letting it destroy such a file in any way. A tester found that a stale `config.prod` then replaced a colleague's copy of `config`.
 - **Rejected:** going by the name alone, since `notes.txt.old` may have been edited.
-- **Still needless:** the last 16,384 replaced revisions are kept in memory. A device that never showed the backup's bytes under the first name, or has restarted since, behaves as before. That is in the known issues.
+- **Still needless:** a device that never showed the backup's bytes under the first name behaves as before. Replaced revisions are [notes](a-restart-forgets-reads-and-searches.md), so only a restart of the machine forgets them.
 - **Tests:** `TestTakingTurnsReplacesAColleaguesBackupButNotTheirEditOfIt`, `issues/needless-holds`.
-- **Marked:** `TestTakingTurnsOutlastsARestart`.
+- **For a restart:** `TestTakingTurnsOutlastsARestart`.

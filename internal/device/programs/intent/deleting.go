@@ -21,7 +21,11 @@ func (j *Judge) Delete(p Process, e tree.File) (undo bool) {
 	j.meetToRemove(program, e)
 	j.redoes(program, e, j.tick())
 	j.outputs.Deleting(e)
-	return e.Kind == wire.Kind_FILE && e.Agreed != nil && program.Delete(j.TargetOf(e))
+	if e.Kind != wire.Kind_FILE || e.Agreed == nil {
+		return false
+	}
+	isLeftOut := j.isLeftOutOfSwap(e) // Both count this deletion as the first.
+	return program.Delete(j.TargetOf(e)) || isLeftOut
 }
 
 // Leave runs as a program takes an entry's name away, by a deletion or a move.

@@ -100,6 +100,7 @@ type Judge struct {
 	office
 	jobs
 	hosting
+	swaps
 	misled   finished.Errors
 	consumed Inputs
 }
@@ -108,7 +109,7 @@ type Judge struct {
 func New(cfg Config) *Judge {
 	j := &Judge{cfg: cfg, core: cfg.Core, rules: cfg.Rules, privacy: newPrivacy(), office: newOffice(), jobs: newJobs(), hosting: newHosting(cfg), misled: finished.Errors{}}
 	j.outputs = outputs.New(cfg.Core)
-	j.taint = j.newTaint()
+	j.taint, j.swaps = j.newTaint(), newSwaps()
 	j.consumed = Inputs{Host: cfg.Core, Index: cfg.Index, Table: cfg.Tables.Consumed, Remote: cfg.Remote}
 	return j
 }

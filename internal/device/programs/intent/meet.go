@@ -122,6 +122,9 @@ func (j *Judge) Find(p Process, f *tree.Folder, place *wire.Place, isRepeated bo
 
 // MadeWhole follows the making of a directory or a symbolic link.
 func (j *Judge) MadeWhole(e tree.File) {
+	if e.IsDir() {
+		j.core.Annotate(e.Key, func(saved *entry.Stored) { saved.MadeNs = j.tick() })
+	}
 	j.noteNamed(j.seen.MakeName(j.pathOf(e.Folder, e.Place)), e)
 	j.noteLink(e, e.Place, j.seen.OwnLinkCame)
 }

@@ -37,6 +37,7 @@ type Move struct {
 func (j *Judge) BeginMove(p Process, e tree.File, to *wire.Place, undo func(tree.Key)) *Move {
 	m := &Move{Mover: j.Program(p), j: j, process: p, fromName: string(e.Place.Name), to: to, backsUp: settle.IsBackup(e.Place, to)}
 	j.meetToRemove(m.Mover, e)
+	j.noteSwap(e, to)
 	m.from, m.carried = j.TargetOf(e), j.carryKnowledge(p, e, to, undo)
 	m.Evidence = settle.Evidence{Step: settle.OfMove(e.Place, to), Knew: m.Mover.Knows(m.from)}
 	return m
@@ -115,6 +116,7 @@ func (m *Move) End(e tree.File) {
 func (j *Judge) Park(p Process, e, other tree.File, aside *wire.Place, undo func(tree.Key), park func()) (ended func()) {
 	j.noteMoved(e) // A swap is no save, unless it puts a temporary file in place.
 	j.noteMoved(other)
+	j.noteSwap(e, aside)
 	mover := j.Program(p)
 	j.meet(mover, e)
 	from, carried := j.TargetOf(e), j.carryKnowledge(p, e, aside, undo)

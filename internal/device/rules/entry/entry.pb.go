@@ -571,6 +571,7 @@ type Stored struct {
 	Foreign       bool                   `protobuf:"varint,20,opt,name=foreign,proto3" json:"foreign,omitempty"`                                 // It came with another device's revision.
 	BuiltOn       uint64                 `protobuf:"fixed64,21,opt,name=built_on,json=builtOn,proto3" json:"built_on,omitempty"`                 // Otherwise, a sum of the last such content that it replaced.
 	ArrivedNs     int64                  `protobuf:"fixed64,22,opt,name=arrived_ns,json=arrivedNs,proto3" json:"arrived_ns,omitempty"`           // When sync brought either of them to this place. With neither, when the file was begun here.
+	MadeNs        int64                  `protobuf:"fixed64,54,opt,name=made_ns,json=madeNs,proto3" json:"made_ns,omitempty"`                    // When a directory was made here, as arrived_ns counts.
 	Coming        bool                   `protobuf:"varint,70,opt,name=coming,proto3" json:"coming,omitempty"`                                   // It is partial only until its download ends. Entry.earlier keeps the last whole revision meanwhile.
 	Place         *wire.Place            `protobuf:"bytes,71,opt,name=place,proto3" json:"place,omitempty"`                                      // On earlier ones: where it was, if sync has since moved the file with later content.
 	WasShared     bool                   `protobuf:"varint,90,opt,name=was_shared,json=wasShared,proto3" json:"was_shared,omitempty"`            // Everyone had it until it was moved to an ignored place.
@@ -726,6 +727,13 @@ func (x *Stored) GetBuiltOn() uint64 {
 func (x *Stored) GetArrivedNs() int64 {
 	if x != nil {
 		return x.ArrivedNs
+	}
+	return 0
+}
+
+func (x *Stored) GetMadeNs() int64 {
+	if x != nil {
+		return x.MadeNs
 	}
 	return 0
 }
@@ -1573,7 +1581,7 @@ const file_entry_proto_rawDesc = "" +
 	"unsyncedIn\x88\x01\x01\x12,\n" +
 	"\x12by_version_control\x18P \x01(\bR\x10byVersionControl\x121\n" +
 	"\rsettled_doubt\x183 \x01(\v2\f.vouch.DoubtR\fsettledDoubtB\x0e\n" +
-	"\f_unsynced_inJ\x04\b\x14\x10\x15\"\xd0\x05\n" +
+	"\f_unsynced_inJ\x04\b\x14\x10\x15\"\xe9\x05\n" +
 	"\x06Stored\x121\n" +
 	"\n" +
 	"attributes\x18\x01 \x01(\v2\x11.vouch.AttributesR\n" +
@@ -1594,7 +1602,8 @@ const file_entry_proto_rawDesc = "" +
 	"\aforeign\x18\x14 \x01(\bR\aforeign\x12\x19\n" +
 	"\bbuilt_on\x18\x15 \x01(\x06R\abuiltOn\x12\x1d\n" +
 	"\n" +
-	"arrived_ns\x18\x16 \x01(\x10R\tarrivedNs\x12\x16\n" +
+	"arrived_ns\x18\x16 \x01(\x10R\tarrivedNs\x12\x17\n" +
+	"\amade_ns\x186 \x01(\x10R\x06madeNs\x12\x16\n" +
 	"\x06coming\x18F \x01(\bR\x06coming\x12\"\n" +
 	"\x05place\x18G \x01(\v2\f.vouch.PlaceR\x05place\x12\x1d\n" +
 	"\n" +

@@ -130,6 +130,7 @@ func (m *Stored) CloneVT() *Stored {
 	r.Foreign = m.Foreign
 	r.BuiltOn = m.BuiltOn
 	r.ArrivedNs = m.ArrivedNs
+	r.MadeNs = m.MadeNs
 	r.Coming = m.Coming
 	r.WasShared = m.WasShared
 	r.Check = m.Check
@@ -691,6 +692,9 @@ func (this *Stored) EqualVT(that *Stored) bool {
 			return false
 		}
 	} else if !proto.Equal(this.Doubt, that.Doubt) {
+		return false
+	}
+	if this.MadeNs != that.MadeNs {
 		return false
 	}
 	if this.Coming != that.Coming {
@@ -1593,6 +1597,14 @@ func (m *Stored) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x4
 		i--
 		dAtA[i] = 0xb0
+	}
+	if m.MadeNs != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.MadeNs))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xb1
 	}
 	if m.Doubt != nil {
 		if vtmsg, ok := interface{}(m.Doubt).(interface {
@@ -2927,6 +2939,9 @@ func (m *Stored) SizeVT() (n int) {
 			l = proto.Size(m.Doubt)
 		}
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.MadeNs != 0 {
+		n += 10
 	}
 	if m.Coming {
 		n += 3
@@ -4554,6 +4569,16 @@ func (m *Stored) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			iNdEx = postIndex
+		case 54:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MadeNs", wireType)
+			}
+			m.MadeNs = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.MadeNs = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		case 70:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Coming", wireType)

@@ -1,0 +1,110 @@
+package intent
+
+import (
+	"slices"
+	"time"
+
+	"github.com/hashicorp/golang-lru/v2/simplelru"
+
+	"vouch/internal/device/rules/entry"
+	"vouch/internal/device/tree"
+	"vouch/internal/wire"
+)
+
+// A directory that is renamed into another's place replaces that one's files, though they go only when it is deleted. So such a deletion
+// spares what the new directory cannot stand in for, whichever programs made and moved it. Deleting that again stands.
+
+const (
+	maxSwaps = 1024
+	// swapTime is how long each step of a swap may follow the last.
+	swapTime = int64(time.Hour)
+)
+
+type spot struct {
+	directory tree.Key
+	name      string
+}
+
+func spotOf(f *tree.Folder, place *wire.Place) spot {
+	return spot{f.Key(place.Directory), string(place.Name)}
+}
+
+// moved is a directory that a program here has renamed, and when by Tick.
+type moved struct {
+	tree.Key
+	at int64
+}
+
+type swaps struct {
+	vacated    *simplelru.LRU[spot, moved]
+	successors *simplelru.LRU[tree.Key, moved]
+}
+
+func newSwaps() swaps { return swaps{newLRU[spot, moved](maxSwaps), newLRU[tree.Key, moved](maxSwaps)} }
+
+// noteSwap runs before a program moves an entry.
+func (j *Judge) noteSwap(e tree.File, to *wire.Place) {
+	if !e.IsDir() {
+		return
+	}
+	now := moved{e.Key, j.tick()}
+	if old, found := j.vacated.Peek(spotOf(e.Folder, to)); found && old.Key == e.Key {
+		j.successors.Remove(e.Key)
+	} else if found && now.at-old.at < swapTime {
+		j.successors.Add(old.Key, now)
+	}
+	j.vacated.Add(spotOf(e.Folder, e.Place), now)
+}
+
+// successorOf returns the directory that was made here to replace one above a file, and what that has at the file's path. Either may be none.
+func (j *Judge) successorOf(e tree.File) (directory, heir tree.File) {
+	var names []string
+	for j.successors.Len() > 0 && e.GetPlace() != nil {
+		names, e = append(names, string(e.Place.Name)), tree.Parent(j.core, e)
+		next, found := j.successors.Peek(e.Key)
+		if !found || j.tick()-next.at >= swapTime {
+			continue
+		}
+		if directory = j.core.Get(next.Key); !directory.Exists() || directory.Saved.GetMadeNs() <= e.Saved.GetMadeNs() {
+			continue
+		}
+		heir = directory
+		for _, name := range slices.Backward(names) {
+			if heir = j.core.Child(heir.Key, name); heir.Entry == nil {
+				break
+			}
+		}
+		return directory, heir
+	}
+	return tree.File{}, tree.File{}
+}
+
+// isLeftOutOfSwap reports a file whose deletion must be undone: a colleague's that has come since its directory's successor was made, or one whose heir is held.
+func (j *Judge) isLeftOutOfSwap(e tree.File) bool {
+	directory, heir := j.successorOf(e)
+	if directory.Entry == nil || e.Saved == nil || j.isEmpty(directory) {
+		return false
+	}
+	v := entry.VersionOf(e.Saved)
+	isMissed := v.Theirs != 0 && e.Saved.ArrivedNs > directory.Saved.MadeNs && entry.VersionOf(heir.GetSaved()).Content != v.Content
+	if !isMissed && heir.GetDraft() != nil && heir.Saved == nil {
+		w := j.draftOf(heir.Key)
+		if isMissed = heir.Draft.Held != "" || w != nil && w.isUnfinished(); !isMissed {
+			j.consumed.Add(heir.Draft.Id, e)
+		}
+	}
+	spared := e.ID ^ uint64(v.Content)
+	if !isMissed || j.seen.IsNoted(spared) {
+		return false
+	}
+	j.seen.Note(spared, true)
+	return true
+}
+
+// isEmpty is true of what replaces a spool, whose old files are taken to be worked on.
+func (j *Judge) isEmpty(directory tree.File) bool {
+	for range j.core.Children(directory.Key) {
+		return false
+	}
+	return true
+}
