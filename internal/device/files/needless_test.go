@@ -125,3 +125,28 @@ func TestALostIndexQuarantinesNoRevisionBeneathAnUnsentMove(t *testing.T) {
 		return len(a.quarantined()) > 0
 	})
 }
+
+func TestALostIndexQuarantinesNoRevisionBeneathAMoveOfItsLastSecond(t *testing.T) {
+	eachWay(t, "a healthy file is quarantined", func(t *testing.T, s *servers, isLastSecond bool) bool {
+		a, b := s.join("a"), s.join("b")
+		rollBack := a.backUpIndex()
+		b.mkdir("shots")
+		b.write("shots/doc", "first")
+		settle(b, a)
+		time.Sleep(time.Minute)
+		a.disconnect()
+		b.write("shots/doc", "second")
+		b.wait()
+		a.rename("shots", "takes")
+		time.Sleep(map[bool]time.Duration{false: time.Minute, true: 500 * time.Millisecond}[isLastSecond])
+		a.kill()
+		if isLastSecond { // Neither its note nor the list has reached a disk.
+			a.lasting, _ = nil, a.disk.Destroy("waiting")
+		}
+		rollBack()
+		a.start()
+		a.connect()
+		require.Equal(t, "second", requireSame(a, b)["shots/doc"])
+		return len(a.quarantined()) > 0
+	})
+}
