@@ -185,6 +185,7 @@ func (g *gatewayNode) count(name string, labels ...string) (sum int) {
 type cable struct {
 	sent, received atomic.Int64
 	stalled        atomic.Pointer[func(address string) bool]
+	lateTo         atomic.Pointer[func(address string) bool] // Each write to those waits for lateWrite.
 	only           atomic.Pointer[string]
 	speed          atomic.Pointer[rate.Limiter] // In bytes, for all its connections and both ways.
 	slowTo         atomic.Pointer[string]       // If set, the speed holds only on the way to this address.
@@ -213,7 +214,7 @@ func (c *cabled) wait() {
 	}
 }
 
-const packetBytes = 4096
+const packetBytes, lateWrite = 4096, 2700 * time.Millisecond
 
 func (c *cabled) speed() *rate.Limiter {
 	if to := c.cable.slowTo.Load(); to != nil && *to != c.address {
@@ -245,6 +246,9 @@ func (c *cabled) Read(b []byte) (int, error) {
 }
 
 func (c *cabled) Write(b []byte) (written int, err error) {
+	if late := c.cable.lateTo.Load(); late != nil && (*late)(c.address) {
+		time.Sleep(lateWrite)
+	}
 	for written < len(b) && err == nil {
 		packet := c.packet(b[written:])
 		c.carry(len(packet))

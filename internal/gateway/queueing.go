@@ -64,9 +64,9 @@ func (q *queueing) wait() time.Duration {
 // excess is how much older than usual an event is as it arrives.
 func (q *queueing) excess() time.Duration { return max(q.wait()-usualQueueing, 0) }
 
-// lag is the median of the shards' waits. It passes this gateway's processors and link, and neither its devices nor its
-// line: those would be as late at any other. A path that crawls passes empty questions, and counts by itself.
-func (s *Server) lag() time.Duration {
+// newsLag is the median of the shards' waits. It passes this gateway's processors and link, and neither its devices nor its
+// line: those would be as late at any other.
+func (s *Server) newsLag() time.Duration {
 	var waits []time.Duration
 	for _, sh := range s.allShards() {
 		waits = append(waits, sh.queue.wait())
@@ -74,7 +74,12 @@ func (s *Server) lag() time.Duration {
 	if slices.Sort(waits); len(waits) == 0 {
 		return 0
 	}
-	lag := waits[(len(waits)-1)/2]
+	return waits[(len(waits)-1)/2]
+}
+
+// lag also counts a path that crawls, which passes empty questions.
+func (s *Server) lag() time.Duration {
+	lag := s.newsLag()
 	if lag > explainsCrawl {
 		s.blocks.ExcuseCrawl() // Which would be believed for long after the lag had ended.
 	} else if s.blocks.Crawls() {

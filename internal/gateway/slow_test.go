@@ -101,6 +101,19 @@ func TestAFolderLeavesAHomeOnACrippledLinkAndReturnsOnceThatIsMended(t *testing.
 	})
 }
 
+func TestAGatewayWhoseNewsIsSecondsLateSendsIdleDevicesAwayToo(t *testing.T) {
+	rpctest.Simulate(t, func(t *testing.T) {
+		c := startGateways(t, 4, gateway.Limits{})
+		c.join("idle", wire.Permission_READ, 0)
+		time.Sleep(10 * time.Second)
+		for _, g := range c.gateways[:2] { // As if a zone.
+			g.upstream.lateTo.Store(new(c.hasRole("meta")))
+		}
+		time.Sleep(8 * time.Second)
+		require.Positive(t, c.gateways[0].count("sent_away_total", "slow"))
+	})
+}
+
 func TestAGatewayThatIsNearlyFullAsksIdleMainConnectionsToGo(t *testing.T) {
 	rpctest.Simulate(t, func(t *testing.T) {
 		const room = 6 // Connections that have said hello.

@@ -33,6 +33,12 @@ func (p *Planning) Table() *wire.HomeTable { return p.table.Load() }
 // TooSlow reports whether this gateway has lost all its share.
 func (p *Planning) TooSlow() bool { return homes.Eighths(p.Table(), p.Own.Load().GetAddress()) == 0 }
 
+// Doubted reports whether this gateway has less than a whole share.
+func (p *Planning) Doubted() bool {
+	table, address := p.Table(), p.Own.Load().GetAddress()
+	return table != nil && (!slices.Contains(table.Gateways, address) || table.Eighths[address] > 0)
+}
+
 // EndRound waits for nobody, and must not overlap itself. It calls changed after any new table.
 // At the planner it returns the gateways that have become homes, and why each that has left did.
 func (p *Planning) EndRound(ctx context.Context, own *wire.HomeReport, others *Neighbours, m *wire.ClusterMap, changed func()) (joined []string, left map[string]string) {
