@@ -109,11 +109,24 @@ func TestAFolderFallsBackOnTheMainConnectionFromItsCursor(t *testing.T) {
 }
 
 func TestALateCommitFollowsItsFolderHome(t *testing.T) {
-	t.Run("offered", func(t *testing.T) { followHome(t, true) })
-	t.Run("sent", func(t *testing.T) { followHome(t, false) })
+	commit := func(ctx context.Context, client *link.Client) (err error) {
+		for i := 0; i < 2 && err == nil; i++ { // The first learns whether the folder is busy.
+			_, err = client.SendCommit(ctx, &wire.CommitRequest{Folder: folder})
+		}
+		return err
+	}
+	t.Run("offered", func(t *testing.T) { followHome(t, true, commit) })
+	t.Run("sent", func(t *testing.T) { followHome(t, false, commit) })
 }
 
-func followHome(t *testing.T, busy bool) {
+func TestALateFetchFollowsItsFolderHome(t *testing.T) {
+	followHome(t, false, func(ctx context.Context, client *link.Client) error {
+		_, err := client.Get(ctx, &wire.GetBlockRequest{Folder: folder}, 1000)
+		return err
+	})
+}
+
+func followHome(t *testing.T, busy bool, call func(context.Context, *link.Client) error) {
 	rpctest.Simulate(t, func(t *testing.T) {
 		trust, listeners := rpctest.NewTrust(t), []net.Listener{rpctest.Listen(t), rpctest.Listen(t)}
 		advise := func(conn *rpc.Conn, home int) {
@@ -141,6 +154,13 @@ func followHome(t *testing.T, busy bool) {
 				}
 				return &wire.CommitReply{Busy: busy}, ctx.Err()
 			})
+			wire.GatewayGet.Handle(&mux, func(ctx context.Context, conn *rpc.Conn, _ *wire.GetBlockRequest) (*wire.Block, error) {
+				if i == 0 {
+					advise(conn, 1)
+					<-ctx.Done()
+				}
+				return &wire.Block{}, ctx.Err()
+			})
 			rpctest.Serve(t, listener, trust.Dialer(identity.Gateway, "g").Credentials, &mux)
 		}
 		client := link.New(link.Config{Gateways: []string{listeners[0].Addr().String()}, Dialer: trust.Dialer(identity.Device, "d"), Logger: slog.New(slog.DiscardHandler)})
@@ -150,10 +170,7 @@ func followHome(t *testing.T, busy bool) {
 		t.Cleanup(running.Wait)
 		ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
 		defer cancel()
-		for range 2 { // The first learns whether the folder is busy.
-			_, err := client.SendCommit(ctx, &wire.CommitRequest{Folder: folder})
-			require.NoError(t, err)
-		}
+		require.NoError(t, call(ctx, client))
 	})
 }
 

@@ -75,9 +75,13 @@ func (w *fetchWindow) enter(ctx context.Context, size int, narrow bool) (leave f
 	}, nil
 }
 
-// get fetches a block of about size bytes.
+// get fetches a block of about size bytes. A small one that is late follows its folder.
 func (n *connection) get(ctx context.Context, request *wire.GetBlockRequest, size int) (block *wire.Block, err error) {
 	if size <= bulkBytes {
+		var done func()
+		ctx, done = n.whileRouted(ctx, request.Folder)
+		defer done()
+		defer func() { err = whyEnded(ctx, err) }()
 		leave, err := n.client.fetches.enter(ctx, size, n.narrow.Load())
 		if err != nil {
 			return nil, err
