@@ -142,3 +142,24 @@ func TestARenameRecordsTheNameThatItTakesAway(t *testing.T) {
 		}
 	})
 }
+
+func TestADownloadThatOutlastsItsFileDoesNotShowTheDeletionAgain(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		d, first := unanswered(t), colleagues("save", &wire.Revision{File: 7, Device: "colleague", Place: placeOf("doc")})
+		require.NoError(t, d.Learn(first))
+		d.Save(workload.Save{Kind: workload.Touch, Name: "doc"}, d.Recorder.Now())
+		time.Sleep(check.Deadline)
+		last := first.Revisions[0]
+		learn := func(change string) *wire.Update {
+			update := colleagues(change, last)
+			last = update.Revisions[0]
+			require.NoError(t, d.Learn(update))
+			return update
+		}
+		learn("unfetched")
+		queued := d.members[0].locals[last.File]
+		learn("delete")
+		d.download(t.Context(), queued, fetch.NewInline(learn("revive").Blocks))
+		require.Equal(t, []uint32{1, 3, 4}, shownBy(d))
+	})
+}

@@ -79,9 +79,10 @@ func (l *local) show(f *file) {
 	}
 }
 
-// forget has the file follow the log again.
+// forget has the file follow the log again. A download that is queued for it finds nothing to do.
 func (l *local) forget() {
 	l.show(nil)
+	l.wanted, l.fetching = false, nil
 	delete(l.member.locals, l.id)
 }
 
