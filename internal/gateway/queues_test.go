@@ -89,6 +89,23 @@ func TestAFileThatWasJustAcknowledgedIsFetchedBeforeOldOnes(t *testing.T) {
 	})
 }
 
+func TestAFileThatWasPromisedAtAnotherGatewayIsFetchedBeforeOldOnes(t *testing.T) {
+	rpctest.Simulate(t, func(t *testing.T) {
+		c := startCluster(t, gateway.Limits{})
+		author, reader, data := c.join("author", wire.Permission_WRITE, 0), c.join("reader", wire.Permission_READ, 0), random(1000)
+		require.NoError(t, author.Put(c.ctx, &wire.PutBlockRequest{Folder: c.folder, Blocks: []*wire.Block{blockcodec.Encode(wire.Sum(data), data)}}))
+		fetching, fetched := c.fetchOldFiles(author)
+		reader.cable.only.Store(&c.gateways[1].address)
+		c.gateways[0].stop()
+		c.eventually(func() bool { return c.gateways[1].count("moves_total", "closed") > 0 })
+		before := fetched.Load()
+		_, err := reader.Fetch(c.ctx, c.folder, wire.Sum(data), len(data))
+		require.NoError(t, err)
+		require.Less(t, fetched.Load()-before, int64(oldFiles/4))
+		require.NoError(t, fetching.Wait())
+	})
+}
+
 func TestABlockIsReadOnlyOnceItsFetchHasHadItsTurn(t *testing.T) {
 	rpctest.Simulate(t, func(t *testing.T) {
 		c := startCluster(t, gateway.Limits{})
