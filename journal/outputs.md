@@ -23,3 +23,8 @@ An absent name is locked under an id made from its place, so the table of releas
 A node that keeps everything on demand never fetched the rules, and so marked its first frames. They are now kept whole, as ignore rules are.
 
 Deleting a tree that held its own rules counted every file that went after them. Deleted rules now go on listing what is deleted beneath them, until a minute passes with none.
+
+A program that opens an output without emptying it looks like a patch until it has covered the whole file, or truncates it. So it was a conflict copy, or marked, whenever it took two writes.
+The verdict on such a patch is now taken back if the same handle, having begun the draft, goes on to replace everything. Its draft is not begun on the older revision that the program knew, whose longer tail would have stayed.
+
+After a restore, deleted rules could not list what was sent again. The device's record of its acknowledged ops now has the flag, in a spare bit of the verb, so earlier records read as before.

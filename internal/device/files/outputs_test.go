@@ -1,9 +1,8 @@
 package files_test
 
 import (
-	"errors"
-	"fmt"
 	"os"
+	"strings"
 	"testing"
 	"time"
 
@@ -11,7 +10,6 @@ import (
 
 	"vouch/internal/device/files"
 	"vouch/internal/meta/folder"
-	"vouch/internal/testbed/known"
 )
 
 // farm has two nodes, and a frame that the first one's worker has read and the second has made again since.
@@ -130,25 +128,48 @@ func TestADeletionThatIsSentAgainIsStillOfAnOutput(t *testing.T) {
 		require.Len(t, s.deletedOutputs(), 3)
 		strike()
 		connectInTurn(coordinator)
-		var fault error
-		if told := s.deletedOutputs(); len(told) < 3 {
-			fault = fmt.Errorf("the brake was told only of %q", told)
-		}
-		known.Fails(t, "told only of", fault)
+		require.Len(t, s.deletedOutputs(), 3)
 	})
 }
 
-func TestAnOutputThatIsWrittenOverAndThenShortenedIsMadeAgain(t *testing.T) {
-	inBubble(t, func(t *testing.T, s *servers) {
-		worker, other := farm(s, "*.exr")
-		frame := worker.open("out/1.exr", os.O_WRONLY).write("3rd")
-		require.NoError(t, worker.setAttr("out/1.exr", files.Change{Size: new(int64(3)), Handle: frame.handle}))
-		frame.close()
-		settle(worker, other)
-		var fault error
-		if status := other.Status(); status.Conflicts+status.Doubted > 0 {
-			fault = errors.New("it got a mark or a copy")
-		}
-		known.Fails(t, "a mark or a copy", fault)
-	})
+func TestAnOutputThatIsWrittenOverWithoutBeingEmptiedIsMadeAgain(t *testing.T) {
+	for _, c := range []struct {
+		name   string
+		pieces []string
+		cut    bool
+		isNew  bool // Its program has never read it.
+		redone bool
+	}{
+		{name: "and then shortened", pieces: []string{"3rd"}, cut: true, redone: true},
+		{name: "by a new program", pieces: []string{"3rd"}, cut: true, isNew: true, redone: true},
+		{name: "in pieces", pieces: []string{"3rd", "one"}, redone: true},
+		{name: "only in part", pieces: []string{"3rd"}},
+		{name: "in part, by a new program", pieces: []string{"3rd"}, isNew: true},
+	} {
+		t.Run(c.name, func(t *testing.T) {
+			inBubble(t, func(t *testing.T, s *servers) {
+				worker, other := farm(s, "*.exr")
+				worker.read("out/1.exr")
+				worker.write("out/1.exr", "its own, and longer")
+				settle(worker, other)
+				other.write("out/1.exr", "second")
+				settle(other, worker)
+				if c.isNew {
+					worker = worker.as(newEditor())
+				}
+				frame, whole := worker.open("out/1.exr", os.O_WRONLY), strings.Join(c.pieces, "")
+				for _, piece := range c.pieces {
+					frame.write(piece)
+				}
+				if c.cut {
+					require.NoError(t, worker.setAttr("out/1.exr", files.Change{Size: new(int64(len(whole))), Handle: frame.handle}))
+				}
+				frame.close()
+				settle(worker, other)
+				status := other.Status()
+				require.Equal(t, c.redone, status.Conflicts+status.Doubted == 0)
+				require.Equal(t, c.redone, other.read("out/1.exr") == whole)
+			})
+		})
+	}
 }

@@ -24,7 +24,7 @@ func (c *Core) beginStalePatch(ctx context.Context, h *handle, p Process, change
 		return nil
 	}
 	patch := c.intent.StalePatch(p, &h.Handle, change.evidence())
-	if patch == nil || intent.IsShownToOthers(p, &h.Handle) {
+	if patch == nil || patch.MayBeRedone || intent.IsShownToOthers(p, &h.Handle) {
 		return patch
 	}
 	size, name := int64(e.Saved.Content.GetSize()), c.nameOf(e)

@@ -57,6 +57,7 @@ type Handle struct {
 	written       held.Span // In the current draft.
 	harm          seen.Harm // The most that it has done to the last save, in the current draft.
 	overwriting   seen.Overwriting
+	beganDraft    bool // Its first edit was the draft's, which nothing had made stale.
 	misreading    seen.Misreading
 	isWatched     bool              // Each of its reads is heard of.
 	awaitsCommand bool              // As in seen.Program.

@@ -22,6 +22,9 @@ const (
 
 // Patch is a stale program's writes, which mean something only on the revision that it knows.
 type Patch struct {
+	// MayBeRedone begins an output, and may yet overwrite all of it. That must leave nothing of an older revision.
+	MayBeRedone bool
+
 	known  seen.Record
 	by     Process
 	within int64 // The size of the colleague's revision, from which an offset at its end may have come.

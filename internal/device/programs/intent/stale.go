@@ -21,7 +21,7 @@ var NoRevision = make([]byte, wire.IDSize)
 func (j *Judge) judgeEdit(p Process, h *Handle, change Edit) bool {
 	n, w := h.Inode, h.Inode.Draft()
 	if j.noteEditOfMany(h, change); !h.Wrote {
-		h.harm, h.overwriting = seen.Append, seen.Overwriting{}
+		h.harm, h.overwriting, h.beganDraft = seen.Append, seen.Overwriting{}, w.Changes == 0 && w.Parent == nil
 	}
 	harm := h.overwriting.Add(change.asSeen(), j.savedSize(n))
 	w.Mixes = w.Mixes && harm != seen.Replace
@@ -56,7 +56,11 @@ func (j *Judge) judgeWriter(p Process, h *Handle, harm seen.Harm) bool {
 		if j.meetToChange(program, e); harm != seen.Append {
 			program.Create(j.TargetOf(e))
 		}
-		redoes := harm == seen.Replace && parent == nil && j.redoes(program, e, j.tick())
+		wasPatch := h.harm == seen.Patch && h.beganDraft && p == w.lastWriter // So far, and nobody else's.
+		redoes := harm == seen.Replace && (parent == nil || wasPatch) && j.redoes(program, e, j.tick())
+		if redoes && wasPatch {
+			parent, w.Unread, w.Patch = nil, false, nil
+		}
 		if t := program.AsKnown(j.TargetOf(e), j.formerPathsTo(e.Folder, n, e.Place, program)); program.Stale(t, harm) {
 			parent = j.continuation(e.Folder, program, t, harm, NoRevision)
 		} else if harm == seen.Replace && parent == nil && j.core.HasShownFallback(e.Key) { // It may be made from that.
@@ -96,6 +100,7 @@ func (j *Judge) StalePatch(p Process, h *Handle, change Edit) *Patch {
 		return nil
 	}
 	patch := &Patch{known: program.Known(t), by: p, within: int64(e.Saved.Content.GetSize())}
+	patch.MayBeRedone = change.asSeen().Offset == 0 && j.IsOutput(e.Folder, e.Whereabouts(), false)
 	patch.add(change)
 	return patch
 }

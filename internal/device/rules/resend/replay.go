@@ -208,7 +208,7 @@ func (p *planner) send(c *change, op acked.Op, place *wire.Place) {
 }
 
 func (p *planner) step(c *change, was acked.Op, place *wire.Place, id []byte) {
-	op := &wire.Op{Id: id, Verb: was.Verb, File: c.ID, Parent: c.parent(), Kind: c.kind(), Place: place, VersionControl: was.VersionControl, Moved: was.Moved && (was.Verb == wire.Op_DELETE || was.Verb == wire.Op_CREATE)}
+	op := &wire.Op{Id: id, Verb: was.Verb, File: c.ID, Parent: c.parent(), Kind: c.kind(), Place: place, VersionControl: was.VersionControl, Output: was.Output, Moved: was.Moved && (was.Verb == wire.Op_DELETE || was.Verb == wire.Op_CREATE)}
 	if op.Verb != wire.Op_MOVE || !p.carriers[c.ID] {
 		op.First = was.First.Wire()
 	}

@@ -92,6 +92,7 @@ func (w Work) Record(before, r *wire.Revision, op *wire.Op, sentAgain bool, hist
 	if w.VersionControl, w.Half = marks.VersionControl, marks.Half; !sentAgain {
 		marks.First = cmp.Or(marks.First, acked.First{History: history, Seq: r.Seq})
 		w.Ops = w.Ops.Add(before, r, marks)
+		w.Ops[len(w.Ops)-1].Output = op.GetOutput()
 	}
 	return w
 }

@@ -69,8 +69,12 @@ type Header struct {
 // Op is stored as its header and its directory, big-endian, and then its name and a zero byte.
 type Op struct {
 	Header
-	Place *wire.Place // Where it left the file.
+	Place  *wire.Place // Where it left the file.
+	Output bool        // As in wire.Op. The rules that listed it may have been deleted with it.
 }
+
+// outputBit stores that in the verb.
+const outputBit = 1 << 16
 
 // Ops is one file's, oldest first.
 type Ops []Op
@@ -83,7 +87,7 @@ func (ops Ops) Add(before, r *wire.Revision, marks Marks) Ops {
 		oldest := slices.IndexFunc(ops, func(op Op) bool { return op.Verb == wire.Op_MOVE })
 		ops = slices.Delete(ops, oldest, oldest+1)
 	}
-	return append(ops, Op{Header{wire.ID(r.Id), verb, Turn{r.TimeNs, r.Seq}, r.SaveTimeNs(), marks}, r.Place})
+	return append(ops, Op{Header: Header{wire.ID(r.Id), verb, Turn{r.TimeNs, r.Seq}, r.SaveTimeNs(), marks}, Place: r.Place})
 }
 
 func verbOf(before, r *wire.Revision) wire.Op_Verb {
@@ -119,6 +123,9 @@ func (ops Ops) Made(r *wire.Revision) bool {
 // Append adds their stored form to data.
 func (ops Ops) Append(data []byte) []byte {
 	for _, op := range ops {
+		if op.Output {
+			op.Verb |= outputBit
+		}
 		data, _ = binary.Append(data, binary.BigEndian, &op.Header) // Cannot fail: its size is fixed.
 		data = append(append(binary.BigEndian.AppendUint64(data, op.Place.Directory), op.Place.Name...), 0)
 	}
@@ -133,6 +140,7 @@ func Decode(data []byte) (ops Ops) {
 		if err != nil || len(data) < size+8 {
 			return ops
 		}
+		op.Verb, op.Output = op.Verb&^outputBit, op.Verb&outputBit != 0
 		name, rest, _ := bytes.Cut(data[size+8:], []byte{0})
 		op.Place.Directory, op.Place.Name = binary.BigEndian.Uint64(data[size:]), bytes.Clone(name)
 		ops, data = append(ops, op), rest
