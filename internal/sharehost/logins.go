@@ -131,11 +131,15 @@ func (h *Host) nextNumber() uint32 {
 }
 
 // Add enrols a login's device, or enrols it again. disk is as in device.Limits.
-func Add(ctx context.Context, dir, login, token, hash string, disk int64) error {
+// Only with keep does it get what a removed login of that name has left, since names pass from one person to another.
+func Add(ctx context.Context, dir, login, token, hash string, disk int64, keep bool) error {
 	if err := create(dir); err != nil {
 		return err
 	}
 	return edit(ctx, dir, func(h *Host) error {
+		if _, exists := h.Logins[login]; !exists && !keep && device.FormerName(h.State(login)) != "" {
+			return fmt.Errorf("%s has a removed login's secrets and unsent work: add --keep if this is the same person, or else move that directory away", h.State(login))
+		}
 		if _, err := device.LoadSettings(h.State(login)); err != nil && disk == device.Unchanged {
 			disk = DefaultDisk
 		}

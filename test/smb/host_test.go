@@ -15,6 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"vouch/internal/sharehost"
+	"vouch/internal/testbed"
 )
 
 func refused(t *testing.T, cmd *exec.Cmd, words string) {
@@ -121,6 +122,24 @@ func TestLoginsChangeWhileTheHostServes(t *testing.T) {
 	require.NoError(t, err)
 	h.module = h.file(string(bytes.Replace(module, []byte("for Samba 4."), []byte("for Samba 3."), 1)))
 	refused(t, h.serveCommand(), "was built for Samba 3")
+}
+
+func TestARemovedLoginsFilesPassToNobodyUnasked(t *testing.T) {
+	t.Parallel()
+	h := start(t, "ana")
+	h.connect("ana").do("save", ".env", "hers")
+	h.run("remove", "ana").OK()
+	h.bed.RunAdmin("device", "revoke", "ana-mac").OK()
+	h.bed.RunAdmin("user", "add", "eve").OK()
+	add := func(user string, flags ...string) testbed.Result {
+		token := strings.TrimSpace(h.bed.RunAdmin("device", "add", "ana-mac", "--user", user).OK())
+		return h.run(append([]string{"add", "ana", "--token", token, "--password-file", h.file(password)}, flags...)...)
+	}
+	add("eve").Fails(1, "a removed login's secrets")
+	refused(t, h.smbclient("ana", password, "ls"), "LOGON_FAILURE")
+	add("ana", "--keep").OK()
+	h.awaitShare("ana")
+	require.Equal(t, "hers", h.connect("ana").do("load", ".env"))
 }
 
 func TestHostedDevicesInASiteShareTheirDownloads(t *testing.T) {

@@ -50,12 +50,14 @@ func addCommand(dir *string) *cobra.Command {
 		Long: `Enrol a device for one Mac or PC, and give it a login. A running host serves it at once.
 The token is from "vouch admin device add NAME --user PERSON". Computers must not share a login.
 
-With a new token for the same device, a login enrols again, and keeps its unsent saves.`,
+With a new token for the same device, a login enrols again, and keeps its unsent saves.
+So remove a login before its computer goes to another person.`,
 		Example: "  vouch smb add ana-mac --token vouch1-MIIC... --password-file password.txt --disk 50GiB",
 	}
 	token, password := cmd.Flags().String("token", "", "the device's one-time `token`, or - for standard input"), passwordFlag(cmd)
 	disk := config.Size{Bytes: sharehost.DefaultDisk}
 	cmd.Flags().TextVar(&disk, "disk", disk, "the `size` of the content to keep for it; the rest is fetched on demand")
+	keep := cmd.Flags().Bool("keep", false, "give it what a removed login of that name has left")
 	return aboutLogin(cmd, func(login string) error {
 		if *token == "" || *token == "-" && *password == "-" {
 			return cliutil.Usagef("--token is needed, and only one of it and the password can come from standard input")
@@ -72,7 +74,7 @@ With a new token for the same device, a login enrols again, and keeps its unsent
 		if cmd.Flags().Changed("disk") {
 			budget = int64(min(disk.Bytes, math.MaxInt64))
 		}
-		if err := sharehost.Add(cmd.Context(), *dir, login, text, hash, budget); err != nil {
+		if err := sharehost.Add(cmd.Context(), *dir, login, text, hash, budget, *keep); err != nil {
 			return err
 		}
 		cmd.PrintErrf("Enrolled. While `vouch smb serve` runs, %s has its folders in the share vouch.\n", login)
