@@ -11,7 +11,10 @@ import (
 	"net/url"
 	"os"
 	"regexp"
+	"slices"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing/iotest"
 	"time"
 )
@@ -73,6 +76,38 @@ func brokenAfter(size int) io.Reader {
 	return io.MultiReader(strings.NewReader(noise(size)), iotest.ErrReader(io.ErrUnexpectedEOF))
 }
 
+// uploadAround sends half of a text, runs an action, and sends the rest.
+func (b browser) uploadAround(name, text, seen, read string, action func()) bool {
+	body, feed := io.Pipe()
+	defer feed.Close()
+	isSaved := make(chan bool, 1)
+	go func() { isSaved <- b.upload(name, body, len(text), seen, read) }()
+	_, _ = io.WriteString(feed, text[:len(text)/2]) // If either fails, so does the upload.
+	action()
+	_, _ = io.WriteString(feed, text[len(text)/2:])
+	_ = feed.Close()
+	return <-isSaved
+}
+
+// readWhile fetches a file again and again during an action, and returns each whole answer that is none of its saves.
+func readWhile(fetch func() (string, error), action func(), saves ...string) (others []string) {
+	var isOver atomic.Bool
+	var reading sync.WaitGroup
+	reading.Go(func() {
+		for ; !isOver.Load(); time.Sleep(50 * time.Millisecond) {
+			if text, err := fetch(); err == nil && !slices.Contains(saves, text) {
+				others = append(others, brief([]byte(text)))
+			}
+		}
+	})
+	func() {
+		defer reading.Wait()
+		defer isOver.Store(true)
+		action()
+	}()
+	return others
+}
+
 // person gives the story's folder to a new one.
 func (t *telling) person() string {
 	name := "p-" + t.name
@@ -87,7 +122,17 @@ func (t *telling) person() string {
 // revisions returns what each of a file's holds, oldest first, and their marks.
 func (u user) revisions(name string) (contents []string, doubts []bool) {
 	var log []struct{ Revision, Doubt string }
-	must(json.Unmarshal(u.insist("log", u.at(name), "--json"), &log))
+	var listed []byte
+	var err error
+	// The servers' word that there is no such file is an answer. As an error, an outage might excuse it.
+	isAbsent := func() bool { return err != nil && strings.Contains(err.Error(), "has no record") }
+	if soon(func() bool {
+		listed, err = u.try("log", u.at(name), "--json")
+		return err == nil || isAbsent()
+	}); isAbsent() {
+		return nil, nil
+	}
+	must(json.Unmarshal(got(listed, err), &log))
 	for _, r := range log {
 		contents, doubts = append(contents, brief(u.insist("cat", u.at(name), "--revision", r.Revision))), append(doubts, r.Doubt != "")
 	}
@@ -126,12 +171,12 @@ func browsers(t *telling, ann, _ user) {
 	// Whatever befalls an upload, it is one whole revision or none, and the first if it was acknowledged.
 	fates, texts := map[string]bool{}, map[string]string{}
 	for i, size := range sizes {
-		whole, cut, crashed := fmt.Sprint("whole", i), fmt.Sprint("cut", i), fmt.Sprint("crashed", i)
+		whole, crashed := fmt.Sprint("whole", i), fmt.Sprint("crashed", i)
 		texts[whole], texts[crashed] = noise(size), noise(size)
-		if fates[whole] = b.upload(whole, strings.NewReader(texts[whole]), size, seen, ""); fates[whole] && size < 1<<20 {
+		fates[whole] = soon(func() bool { return b.upload(whole, strings.NewReader(texts[whole]), size, seen, "") }) // Equal bytes are one revision.
+		if t.claim("an upload is acknowledged in the end", true, fates[whole]); size < 1<<20 {
 			t.within(promised, "an upload arrives", func() bool { return ann.has(whole) })
 		}
-		t.claim("a cut upload is not acknowledged", false, b.upload("new/"+cut, brokenAfter(rand.N(size)), size, seen, ""))
 		killed := make(chan struct{})
 		time.AfterFunc(rand.N(time.Duration(10+size>>17)*time.Millisecond), func() { t.Way.Kill(); close(killed) })
 		fates[crashed] = b.upload(crashed, strings.NewReader(texts[crashed]), size, seen, "")
@@ -148,37 +193,75 @@ func browsers(t *telling, ann, _ user) {
 			t.claim("and downloads whole", brief([]byte(texts[name])), brief([]byte(downloaded)))
 		}
 	}
-	t.claim("a cut upload leaves nothing, not even its directory", false, ann.has("new"))
 
-	// An upload whose answer was lost may have been saved, which leaves nothing exact to claim.
-	for _, name := range []string{"fresh", "stale", "unread", "cut"} {
-		ann.write("race/"+name, "base")
-	}
-	t.sync(ann)
-	read := b.list()
-	ann.write("race/stale", "ann's")
+	// A replacement that breaks off, by either side, leaves the file. One that ends takes its place at once.
+	before, after := noise(5<<20), noise(9<<20)
+	ann.write("film", before)
+	ann.write("cut", "base")
 	t.sync(ann)
 	seen = b.list()
-	b.upload("race/cut", brokenAfter(5<<20), 9<<20, seen, read)
-	over := func(name, read string) bool {
-		return b.upload("race/"+name, strings.NewReader("uploaded"), 8, seen, read)
+	t.claim("a replacement whose front dies midway is not acknowledged", false, b.uploadAround("film", after, seen, seen, t.Way.Kill))
+	must(t.Way.Start())
+	b.list()
+	// No kill follows these, since that would stop a front that went on to save them.
+	t.claim("nor is a cut one", false, b.upload("cut", brokenAfter(len(after)-1), len(after), seen, seen))
+	for i, size := range sizes {
+		t.claim("nor a cut new file", false, b.upload(fmt.Sprint("new/", i), brokenAfter(rand.N(size)), size, seen, ""))
 	}
-	if over("fresh", read) && over("stale", read) && over("unread", "") {
-		t.sync(ann)
-		t.claim("only a stale upload is a conflict copy", "cut=base, fresh=uploaded, stale (conflict from "+person+")=uploaded, stale=ann's, unread=uploaded", ann.tree("race"))
-		_, fresh := ann.revisions("race/fresh")
-		_, unread := ann.revisions("race/unread")
-		t.claim("only one over an unread save is marked", [][]bool{{false, false}, {false, true}}, [][]bool{fresh, unread})
-	}
+	t.claim("each download meanwhile is one whole save", []string{}, readWhile(func() (string, error) {
+		status, text, err := b.do(http.MethodGet, b.directory+"/film?download", nil, 0)
+		if status >= http.StatusInternalServerError {
+			err = errors.New(text)
+		}
+		return text, err
+	}, func() { soon(func() bool { return b.upload("film", strings.NewReader(after), len(after), seen, seen) }) }, before, after))
+	t.sync(ann)
+	contents, _ := ann.revisions("film")
+	t.claim("the history of a replaced file", []string{brief([]byte(before)), brief([]byte(after))}, slices.Compact(contents))
 
-	link := strings.TrimSpace(string(ann.insist("link", "add", ann.at("race/stale")))) + "?download"
+	// An upload whose answer was lost may have been saved, which leaves nothing exact to claim. So the race is then run again.
+	var race string
+	t.claim("a race is run to its end", true, soon(func() bool {
+		race = fmt.Sprint("race", rand.Uint32(), "/")
+		for _, name := range []string{"fresh", "stale", "unread", "overtaken"} {
+			ann.write(race+name, "base")
+		}
+		t.sync(ann)
+		read := b.list()
+		ann.write(race+"stale", "ann's")
+		t.sync(ann)
+		seen = b.list()
+		over := func(name, read string) bool { return b.upload(race+name, strings.NewReader("uploaded"), 8, seen, read) }
+		return over("fresh", read) && over("stale", read) && over("unread", "") && b.uploadAround(race+"overtaken", "uploaded", seen, read, func() {
+			ann.write(race+"overtaken", "ann's")
+			t.sync(ann)
+		})
+	}))
+	t.sync(ann)
+	copied := " (conflict from " + person + ")=uploaded, "
+	t.claim("only a stale or overtaken upload is a conflict copy", "fresh=uploaded, overtaken"+copied+"overtaken=ann's, stale"+copied+"stale=ann's, unread=uploaded", ann.tree(race))
+	_, fresh := ann.revisions(race + "fresh")
+	_, unread := ann.revisions(race + "unread")
+	t.claim("only one over an unread save is marked", [][]bool{{false, false}, {false, true}}, [][]bool{fresh, unread})
+
+	link := strings.TrimSpace(string(ann.insist("link", "add", ann.at(race+"stale")))) + "?download"
 	_, shared := browser{Client: &http.Client{Timeout: time.Minute}}.get(link)
 	t.claim("a link gives its file", "ann's", shared)
+	soon(func() bool { // A try whose answer was lost may have removed it.
+		_, err := ann.try("link", "remove", strings.TrimSuffix(link, "?download"))
+		listed, listErr := ann.try("link", "list")
+		return err == nil || listErr == nil && !strings.Contains(string(listed), strings.TrimSuffix(link, "?download"))
+	})
+	status, _ := b.get(link)
+	t.claim("and nothing once it is taken back", http.StatusNotFound, status)
 	t.admin("member", "remove", t.Folder, "user:"+person)
 	time.Sleep(lease)
-	status, _ := b.get(b.directory + "/race/stale?download")
+	status, _ = b.get(b.directory + "/" + race + "stale?download")
 	t.claim("a removed person downloads nothing", true, status >= http.StatusBadRequest)
 	t.claim("and uploads nothing", false, b.upload("late", strings.NewReader("late"), 4, seen, ""))
 	t.sync(ann)
 	t.claim("that reaches anyone", false, ann.has("late"))
+	t.claim("a cut upload leaves nothing, not even its directory", false, ann.has("new"))
+	contents, _ = ann.revisions("cut")
+	t.claim("and replaces nothing", []string{"base"}, contents)
 }

@@ -49,7 +49,7 @@ func (c computer) cutSave(name string, action func()) {
 
 // shares follows "Saves" in docs/shares.md.
 func shares(t *telling, ann, _ user) {
-	for _, name := range []string{"cut", "crashed", "renamed", "stale", "linked/kept"} {
+	for _, name := range []string{"cut", "crashed", "renamed", "aside", "stale", "linked/kept"} {
 		ann.write(name, "base")
 	}
 	must(os.Mkdir(ann.at("old"), 0o755))
@@ -92,29 +92,60 @@ func shares(t *telling, ann, _ user) {
 	}
 	c.put("~WRD0001.tmp", "by rename")
 	got(c.try("rename renamed ~WRL0002.tmp; rename ~WRD0001.tmp renamed; del ~WRL0002.tmp; deltree old", ""))
+	c.put("~WRD0003.tmp", "never in its place")
+	got(c.try("get aside -; rename aside ~WRL0004.tmp", "")) // The connection ends between the two renames.
+
+	before, after := noise(5<<20), noise(9<<20)
+	ann.write("film", before)
+	t.sync(ann, c.hosted)
+	t.claim("a large save is read whole", brief([]byte(before)), brief([]byte(got(c.try("get film -", "")))))
+	t.claim("a colleague reads only whole saves of a file that is replaced", []string{}, readWhile(func() (string, error) {
+		text, err := os.ReadFile(ann.at("film"))
+		return string(text), err
+	}, func() {
+		c.cutSave("film", func() {})
+		t.sync(c.hosted)
+		c.put("film", after)
+		t.sync(c.hosted, ann)
+	}, before, after))
+	contents, _ := ann.revisions("film")
+	t.claim("the history of a replaced file", []string{brief([]byte(before)), brief([]byte(after))}, contents)
+	ann.remove("film")
+
 	ann.write("stale", "ann's")
 	t.sync(ann, c.hosted)
 	c.put("stale", "from an old window")
 	c.cutSave("cut", func() {})
 	c.cutSave("cut-new", func() {})
 	t.sync(c.hosted)
-	c.cutSave("crashed", t.Way.Kill)
+	closed := noise(70_000)
+	c.cutSave("crashed", func() {
+		c.put("closed", closed)
+		t.Way.Kill()
+	})
 	must(t.Way.Start())
 	soon(isServed)
 	t.sync(c.hosted, ann)
 
+	halves := 3
+	t.claim("a save that was closed outlasts the host", brief([]byte(closed)), brief([]byte(got(c.try("get closed -", "")))))
+	if ann.has("closed") {
+		texts["closed"] = closed
+	} else { // The device had yet to hear that it was closed.
+		halves++
+	}
 	for name, text := range texts {
 		contents, _ := ann.revisions(name)
 		t.claim(name+" is one whole revision", []string{brief([]byte(text))}, contents)
 		ann.remove(name)
 	}
-	for name, want := range map[string][]string{"cut": {"base"}, "crashed": {"base"}, "renamed": {"base", "by rename"}, "stale": {"base", "ann's"}} {
+	for name, want := range map[string][]string{"aside": {"base"}, "cut": {"base"}, "crashed": {"base"}, "renamed": {"base", "by rename"}, "stale": {"base", "ann's"}} {
 		contents, _ := ann.revisions(name)
 		t.claim("the history of "+name, want, contents)
 	}
 	t.claim("no half, temporary name or stale save has spread, and a link's target stays",
-		"crashed=base, cut=base, linked/kept=base, renamed=by rename, stale (conflict from "+person+")=from an old window, stale=ann's", ann.tree(""))
-	t.claim("the halves are held", 3, c.hosted.status().Held)
+		"aside=base, crashed=base, cut=base, linked/kept=base, renamed=by rename, stale (conflict from "+person+")=from an old window, stale=ann's", ann.tree(""))
+	t.claim("the halves are held", halves, c.hosted.status().Held)
 	c.put("cut", "whole at last")
 	t.sync(c.hosted, ann)
 	t.claim("until a whole save comes", "whole at last", ann.read("cut"))
