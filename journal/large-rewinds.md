@@ -50,4 +50,3 @@ Steps are now listed by directory and then by name, which spares building a mill
 
 - Memory is small for each file, and not constant. Hence the limit of ten million, and two large plans at a time.
 - A directory's rewind still scans every revision since its time.
-- The web app holds the whole plan of a tree that it brings back.

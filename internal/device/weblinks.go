@@ -1,6 +1,7 @@
 package device
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"time"
@@ -57,7 +58,9 @@ func (d *Device) addLink(ctx context.Context, request LinkRequest, _ *socket.Str
 		added.Revision = revision.Id
 	}
 	links, err := d.syncer.WebLinks(ctx, &wire.LinkRequest{Add: added})
-	if link.IsNotFound(err) {
+	if top, _, _ := bytes.Cut(at.rest, []byte("/")); link.IsNotFound(err) && string(top) == wire.PastName {
+		return nil, errors.New("no link leads into the past: name a file's revision with --revision, or copy the directory out")
+	} else if link.IsNotFound(err) {
 		return nil, errors.New("the servers have no such file: it is missing here too, or is ignored, held or still open")
 	}
 	return weblink.Rows(links), err

@@ -26,6 +26,7 @@ func (s *Server) tellHeld(ctx context.Context, conn *rpc.Conn, told *wire.HeldFi
 	if err != nil {
 		return nil, err
 	}
+	told.Unshared = told.Unshared && s.controlFormat() >= formats.Web
 	merged := control.MergeHeld(stored, told, s.now().UnixNano())
 	if !merged.EqualVT(stored) {
 		err = s.decideHeld(ctx, conn, &wire.ControlCommand{Held: told})

@@ -33,6 +33,7 @@ type HeldFiles struct {
 	SinceNs       int64                  `protobuf:"varint,4,opt,name=since_ns,json=sinceNs,proto3" json:"since_ns,omitempty"` // It has held some file ever since. The control group fills this in.
 	Cleared       bool                   `protobuf:"varint,5,opt,name=cleared,proto3" json:"cleared,omitempty"`                // An administrator has given them up, so they are no alarm until the device tells of them again.
 	Asking        bool                   `protobuf:"varint,6,opt,name=asking,proto3" json:"asking,omitempty"`                  // This is no list, and replaces none: the device only wants its orders.
+	Unshared      bool                   `protobuf:"varint,70,opt,name=unshared,proto3" json:"unshared,omitempty"`             // It also keeps a likely secret or a once-ignored file back. Their names stay with them.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -105,6 +106,13 @@ func (x *HeldFiles) GetCleared() bool {
 func (x *HeldFiles) GetAsking() bool {
 	if x != nil {
 		return x.Asking
+	}
+	return false
+}
+
+func (x *HeldFiles) GetUnshared() bool {
+	if x != nil {
+		return x.Unshared
 	}
 	return false
 }
@@ -268,14 +276,15 @@ var File_held_proto protoreflect.FileDescriptor
 const file_held_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"held.proto\x12\x05vouch\"\xad\x01\n" +
+	"held.proto\x12\x05vouch\"\xc9\x01\n" +
 	"\tHeldFiles\x12\x16\n" +
 	"\x06device\x18\x01 \x01(\tR\x06device\x12\x14\n" +
 	"\x05count\x18\x02 \x01(\rR\x05count\x12%\n" +
 	"\x05files\x18\x03 \x03(\v2\x0f.vouch.HeldFileR\x05files\x12\x19\n" +
 	"\bsince_ns\x18\x04 \x01(\x03R\asinceNs\x12\x18\n" +
 	"\acleared\x18\x05 \x01(\bR\acleared\x12\x16\n" +
-	"\x06asking\x18\x06 \x01(\bR\x06asking\"\xb4\x01\n" +
+	"\x06asking\x18\x06 \x01(\bR\x06asking\x12\x1a\n" +
+	"\bunshared\x18F \x01(\bR\bunshared\"\xb4\x01\n" +
 	"\bHeldFile\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\fR\x04path\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12\x12\n" +

@@ -31,6 +31,7 @@ func (m *HeldFiles) CloneVT() *HeldFiles {
 	r.SinceNs = m.SinceNs
 	r.Cleared = m.Cleared
 	r.Asking = m.Asking
+	r.Unshared = m.Unshared
 	if rhs := m.Files; rhs != nil {
 		tmpContainer := make([]*HeldFile, len(rhs))
 		for k, v := range rhs {
@@ -137,6 +138,9 @@ func (this *HeldFiles) EqualVT(that *HeldFiles) bool {
 		return false
 	}
 	if this.Asking != that.Asking {
+		return false
+	}
+	if this.Unshared != that.Unshared {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -254,6 +258,18 @@ func (m *HeldFiles) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Unshared {
+		i--
+		if m.Unshared {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb0
 	}
 	if m.Asking {
 		i--
@@ -476,6 +492,9 @@ func (m *HeldFiles) SizeVT() (n int) {
 	}
 	if m.Asking {
 		n += 2
+	}
+	if m.Unshared {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -711,6 +730,26 @@ func (m *HeldFiles) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Asking = bool(v != 0)
+		case 70:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Unshared", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Unshared = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1264,6 +1303,26 @@ func (m *HeldFiles) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Asking = bool(v != 0)
+		case 70:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Unshared", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Unshared = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -9,7 +9,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"vouch/internal/cluster"
-	"vouch/internal/config"
 	"vouch/internal/demo"
 	"vouch/internal/identity"
 	"vouch/internal/node"
@@ -17,25 +16,8 @@ import (
 	"vouch/internal/wire"
 )
 
-// beginRestore loses a bed's servers, and starts new metadata and block servers that wait for the archive's newest backup.
-func beginRestore(t *testing.T, bed *testbed.Bed, archive string) (advice string) {
-	old := t.TempDir()
-	for _, server := range bed.Servers {
-		bed.Kill(server.Name)
-		require.NoError(t, os.Rename(filepath.Join(bed.Dir, server.Name), filepath.Join(old, server.Name)))
-	}
-	require.NoError(t, os.RemoveAll(bed.Admin))
-	plan, err := cluster.LocalPlan(3, 4, 2)
-	require.NoError(t, err)
-	plan.Servers[7].Address, plan.Servers[7].Listen = bed.Server("gateway1").Address, bed.Server("gateway1").Address
-	planFile := filepath.Join(old, "plan.toml")
-	require.NoError(t, config.Save(planFile, plan))
-	setUp := testbed.Run(t, "admin", "restore", "init", archive, planFile, bed.Dir, "--authority", filepath.Join(old, "meta1"))
-	setUp.OK()
-	for _, server := range bed.Servers[:7] {
-		bed.Restart(server.Name)
-	}
-	return setUp.Stderr
+func beginRestore(_ *testing.T, bed *testbed.Bed, archive string) (advice string) {
+	return bed.BeginRestore(archive)
 }
 
 func TestAnOpeningThatWasCutShortIsFinished(t *testing.T) {

@@ -4,6 +4,7 @@ import (
 	"flag"
 	"fmt"
 	"io/fs"
+	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -81,13 +82,34 @@ func TestALabelAndATimeShowTheFolderAsItWasAndABuildRunsThere(t *testing.T) {
 	require.Equal(t, "gone\n", ana.Read("deleted"))
 	require.Equal(t, "small\n", ben.Read(".vouchpast/v1/large"))
 	require.Zero(t, ben.Status().Held)
+}
 
-	ana.Write("real", "a real entry")
-	require.NoError(t, os.Mkdir(ana.Path("d"), 0o755))
-	require.NoError(t, unix.Rename(ana.Path("d"), ana.Path(".vouchpast")))
-	require.NoError(t, os.Rename(ana.Path("real"), ana.Path(".vouchpast/v1")))
-	bed.Sync()
-	require.Equal(t, "a real entry", ben.Read(".vouchpast/v1"))
+func TestNothingNewPassesForThePast(t *testing.T) {
+	t.Parallel()
+	s := startSite(t, 1)
+	laptop, ana, folder := s.Device(1), s.signIn("ana"), s.address+"/f/shared/"
+	shellIn(t, laptop.Path(""), "echo true > plan; mkdir -p staged/v1 deep/er; echo forged > staged/v1/plan")
+	laptop.Run("label", "add", laptop.Path(""), "v1").OK()
+
+	require.ErrorIs(t, unix.Rename(laptop.Path("staged"), laptop.Path(".vouchpast")), syscall.EROFS)
+	require.Contains(t, ana.ask(400, http.MethodPut, folder+".vouchpast/v1/plan?insist", "forged"), "past")
+	ana.submit(400, folder, "do", "mkdir", "name", ".vouchpast", "insist", "")
+	ana.submit(400, folder+"staged", "do", "rename", "name", ".vouchpast", "shown", firstMatch(t, `name="shown" value="([^"]*)"`, ana.fetch(200, folder+"staged")))
+	ana.ask(200, http.MethodPut, folder+"deep/er/.vouchpast", "an ordinary name there")
+	require.NoError(t, unix.Rename(laptop.Path("staged"), laptop.Path("deep/.vouchpast")))
+	laptop.Wait()
+	require.Equal(t, "true\n", laptop.Read(".vouchpast/v1/plan"))
+
+	laptop.Run("link", "add", laptop.Path(".vouchpast/v1")).Fails(1, "no link leads into the past")
+
+	t.Log("An entry that an earlier release gave that name is not hidden")
+	gateway, id, plan := s.rawDevice("plan")
+	op := &wire.Op{Id: make([]byte, wire.IDSize), File: 77, Place: &wire.Place{Directory: wire.RootDirectory, Name: []byte(".vouchpast")}, Content: plan.Content}
+	op.Id[0] = 1
+	_, err := gateway.SendCommit(t.Context(), &wire.CommitRequest{Folder: id, Ops: []*wire.Op{op}, Inherited: plan.Content.Hashes})
+	require.NoError(t, err)
+	laptop.Wait()
+	require.Equal(t, "true\n", laptop.Read(".vouchpast"))
 }
 
 func TestOnlyAPurgeOrItsRemovalTakesFromALabel(t *testing.T) {

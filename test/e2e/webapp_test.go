@@ -1,7 +1,6 @@
 package e2e
 
 import (
-	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -14,8 +13,6 @@ import (
 	"github.com/chromedp/chromedp"
 	"github.com/chromedp/chromedp/kb"
 	"github.com/stretchr/testify/require"
-
-	"vouch/internal/testbed/known"
 )
 
 // until waits for a condition in the page.
@@ -173,12 +170,14 @@ func TestToSettleCountsWhatADeviceDoesNotShare(t *testing.T) {
 	s := startSite(t, 1)
 	laptop, ana := s.Device(1), s.signIn("ana")
 	s.RunAdmin("user", "assign", "ana", laptop.Name).OK()
-	laptop.Write(".env", "TOKEN=1")
-	require.Contains(t, laptop.Run("status").OK(), ".env")
-	laptop.Run("wait")
-	var fault error
-	if strings.Contains(ana.fetch(200, s.address+"/attention"), "All is settled") {
-		fault = errors.New("it says that all is settled")
+	says := func(text string) func() bool {
+		return func() bool { return strings.Contains(ana.fetch(200, s.address+"/attention"), text) }
 	}
-	known.Fails(t, "all is settled", fault)
+	laptop.Write(".env", "TOKEN=1")
+	soon(t, "it is shown", says("dev1 keeps some files to itself"))
+	require.False(t, says("All is settled")())
+	require.False(t, says(".env")())
+	require.Contains(t, s.RunAdmin("cluster", "status").OK(), "0 with held files", "it is no alarm")
+	laptop.Write(".vouchignore", ".env\n")
+	soon(t, "it is settled", says("All is settled"))
 }

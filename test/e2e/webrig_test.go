@@ -8,6 +8,7 @@ import (
 	"net/url"
 	"regexp"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -24,18 +25,28 @@ type site struct {
 	*testbed.Bed
 	t       testing.TB
 	address string
-	routes  http.Handler
+	routes  *front
+}
+
+// front keeps its address through a restart.
+type front struct{ atomic.Pointer[http.Handler] }
+
+func (f *front) ServeHTTP(w http.ResponseWriter, r *http.Request) { (*f.Load()).ServeHTTP(w, r) }
+
+func (s site) restartFront() {
+	admin, err := cluster.OpenAdmin(s.Admin)
+	require.NoError(s.t, err)
+	s.t.Cleanup(admin.Close)
+	s.routes.Store(new(web.Routes(s.t.Context(), admin)))
+	web.Announce(s.t.Context(), admin, &wire.WebAddress{Url: s.address})
 }
 
 func startSite(t testing.TB, devices int) site {
 	bed := testbed.Start(t, devices)
-	admin, err := cluster.OpenAdmin(bed.Admin)
-	require.NoError(t, err)
-	t.Cleanup(admin.Close)
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
-	s := site{bed, t, "http://" + listener.Addr().String(), web.Routes(t.Context(), admin)}
-	web.Announce(t.Context(), admin, &wire.WebAddress{Url: s.address})
+	s := site{bed, t, "http://" + listener.Addr().String(), new(front)}
+	s.restartFront()
 	go func() { _ = quiethttp.Serve(t.Context(), listener, s.routes) }()
 	bed.RunAdmin("user", "add", "ana").OK()
 	bed.RunAdmin("member", "add", "shared", "user:ana").OK()

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 )
@@ -86,11 +87,14 @@ func TestAShareOpensThePast(t *testing.T) {
 	h := start(t, "ana")
 	h.save("cover.psd", "then")
 	h.colleague.Run("label", "add", h.colleague.Path(""), "v1").OK()
+	then := time.Now()
 	h.save("cover.psd", "now", "ana")
 	ana := h.connect("ana")
 	require.Equal(t, "v1", ana.do("list", ".vouchpast"))
 	require.Equal(t, "cover.psd", ana.do("list", `.vouchpast\v1`))
 	require.Equal(t, "then", ana.do("load", `.vouchpast\v1\cover.psd`))
+	require.Equal(t, "then", ana.do("load", `.VouchPast\V1\COVER.PSD`))
+	require.Equal(t, "then", ana.do("load", `.vouchpast\`+then.Format("2006-01-02T150405.000000Z0700")+`\cover.psd`))
 	ana.fails(notFound, "load", `.vouchpast\v1\absent`)
 	_, status := ana.try("save", `.vouchpast\v1\cover.psd`, "changed")
 	require.NotZero(t, status)

@@ -21,7 +21,7 @@ func (c *Core) Held() *wire.HeldFiles {
 		s.AddHeld(c.path(c.get(k)), "%s", c.get(k).Refused)
 	}
 	slices.SortFunc(s.Unsynced, func(a, b report.Problem) int { return strings.Compare(a.Path, b.Path) })
-	list := &wire.HeldFiles{Count: uint32(s.Held)}
+	list := &wire.HeldFiles{Count: uint32(s.Held), Unshared: c.rules.HasUnshared()}
 	for _, p := range s.Unsynced[:min(len(s.Unsynced), wire.MaxHeldFiles)] {
 		if e, err := c.findKnown(p.Path); err == nil {
 			size, version := c.heldVersion(e)

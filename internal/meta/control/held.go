@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 
+	"vouch/internal/meta/formats"
 	"vouch/internal/meta/kv"
 	"vouch/internal/rpc"
 	"vouch/internal/wire"
@@ -73,7 +74,10 @@ func Ordered(list *wire.HeldFiles) *wire.AcceptOrder {
 
 func (m *machine) recordHeld(told *wire.HeldFiles) {
 	if enrolled(loadDevice(m.tx, told.Device)) {
-		saveHeld(m.tx, MergeHeld(loadHeld(m.tx, told.Device), told, m.command.TimeNs))
+		list := MergeHeld(loadHeld(m.tx, told.Device), told, m.command.TimeNs)
+		if saveHeld(m.tx, list); list.Count == 0 && list.Unshared && m.command.Format >= formats.Web { // That is no alarm.
+			kv.Save(m.tx, named(heldTag, list.Device), list)
+		}
 	}
 }
 
@@ -115,8 +119,11 @@ func giveUp(list *wire.HeldFiles) string {
 
 // forgetHeld leaves the names in the audit log, since the next device of that name will not have the files.
 func (e *edit) forgetHeld(device string) {
-	if list := loadHeld(e.tx, device); list.Count > 0 {
+	list := loadHeld(e.tx, device)
+	if list.Count > 0 || list.Unshared {
 		saveHeld(e.tx, &wire.HeldFiles{Device: device})
+	}
+	if list.Count > 0 {
 		e.actions = append(e.actions, giveUp(list))
 	}
 }

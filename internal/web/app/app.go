@@ -64,6 +64,7 @@ func New(ctx context.Context, admin *cluster.Admin, gate *signin.Gate) http.Hand
 	site.Handle("POST /f/{folder}/{path...}", a.personal(a.change))
 	site.Handle("GET /search", a.personal(a.search))
 	site.Handle("GET /attention", a.personal(a.attention))
+	site.Handle("POST /receipts", a.personal(a.checkReceipts))
 	site.Handle("POST /held", a.personal(a.settleHeld))
 	site.Handle("GET /links", a.personal(a.links))
 	site.Handle("POST /links", a.personal(a.removeLink))

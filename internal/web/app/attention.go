@@ -7,12 +7,15 @@ import (
 	"net/http"
 	"slices"
 	"strconv"
+	"time"
 
 	"vouch/internal/brake"
 	"vouch/internal/health"
 	"vouch/internal/rpc"
 	"vouch/internal/wire"
 )
+
+const toldOfRestore = 30 * 24 * time.Hour
 
 // matters are what awaits a decision in one folder.
 type matters struct {
@@ -34,18 +37,21 @@ type heldFile struct {
 
 // kept is the work that does not leave one of the person's machines.
 type kept struct {
-	Device string
-	Held   []heldFile
-	Stops  []stop
-	Frozen bool
+	Device   string
+	Held     []heldFile
+	Stops    []stop
+	Frozen   bool
+	Unshared bool
 }
 
 type stop struct{ Folder, Deed string }
 
 func (k kept) count() int {
 	count := len(k.Held) + len(k.Stops)
-	if k.Frozen {
-		count++
+	for _, is := range []bool{k.Frozen, k.Unshared} {
+		if is {
+			count++
+		}
 	}
 	return count
 }
@@ -79,7 +85,11 @@ func (a *App) attention(ctx context.Context, w http.ResponseWriter, r *http.Requ
 	if query.Has("count") {
 		answer(w, http.StatusOK, count)
 	} else {
-		render(w, http.StatusOK, "attention", view{"Title": "To settle", "Me": me, "Section": "/attention", "Folders": all, "Machines": machines, "Count": count})
+		v := view{"Title": "To settle", "Me": me, "Section": "/attention", "Folders": all, "Machines": machines, "Count": count}
+		if restored := time.UnixMicro(int64(me.Device.Browser.Restored)); time.Since(restored) < toldOfRestore {
+			v["Restored"] = restored.UnixNano()
+		}
+		render(w, http.StatusOK, "attention", v)
 	}
 	return nil
 }
@@ -129,7 +139,7 @@ func (a *App) keptBy(ctx context.Context, me *person, device string) (kept, erro
 	if err != nil {
 		return kept{}, err
 	}
-	k := kept{Device: device, Frozen: access.Frozen, Stops: make([]stop, len(me.Grants))}
+	k := kept{Device: device, Frozen: access.Frozen, Unshared: list.Unshared, Stops: make([]stop, len(me.Grants))}
 	for _, file := range list.Files {
 		k.Held = append(k.Held, heldFile{health.DescribeHeld(file), file.Path})
 	}

@@ -13,6 +13,8 @@ import (
 	"vouch/internal/wire"
 )
 
+var errPast = rpc.Errorf(rpc.Invalid, "at the top of a folder, the name %s is kept for its past", wire.PastName)
+
 // admit refuses what it can before any byte is stored, since a secret must not reach the servers at all.
 func (w Writer) admit(ctx context.Context, u Upload) error {
 	ctx, cancel := context.WithTimeout(ctx, patience)
@@ -26,6 +28,8 @@ func (w Writer) admit(ctx context.Context, u Upload) error {
 	switch {
 	case u.Size > wire.MaxFileSize || len(names) > wire.MaxDepth:
 		return rpc.Errorf(rpc.Invalid, "a file has at most 1 TiB, and lies at most %d levels deep", wire.MaxDepth)
+	case string(names[0]) == wire.PastName:
+		return errPast
 	case u.Insisted:
 		return nil
 	}

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"vouch/internal/doubt"
+	"vouch/internal/rewind"
 	"vouch/internal/rpc"
 	"vouch/internal/web/download"
 	"vouch/internal/web/scope"
@@ -161,6 +162,8 @@ func (w Writer) MakeDirectory(ctx context.Context, parent, name []byte, insisted
 func (w Writer) place(ctx context.Context, op *wire.Op, directory []byte, insisted bool) error {
 	if err := wire.CheckName(op.Place.Name); err != nil {
 		return rpc.Errorf(rpc.Invalid, "%v", err)
+	} else if op.Place.Directory == wire.RootDirectory && string(op.Place.Name) == wire.PastName {
+		return errPast
 	}
 	switch _, err := w.Browse(ctx, &wire.BrowseRequest{File: op.Place.Directory, Path: op.Place.Name}); rpc.CodeOf(err) {
 	case rpc.OK:
@@ -186,9 +189,11 @@ func (w Writer) Undelete(ctx context.Context, path []byte) error {
 		return err
 	}
 	ctx = context.WithoutCancel(ctx) // Closing the tab must not leave half a tree.
-	report, err := plan.Apply(func(ops []*wire.Op) ([]*wire.Outcome, error) { return w.recommit(ctx, ops) })
+	report, err := plan.Apply(func(page rewind.Plan, _ bool) (rewind.Report, error) {
+		return page.Apply(func(ops []*wire.Op) ([]*wire.Outcome, error) { return w.recommit(ctx, ops) })
+	}, nil)
 	var left []string
-	for _, step := range plan.Left() {
+	for _, step := range plan.Left {
 		left = append(left, fmt.Sprintf("%q: %s", step.Path, step.Left))
 	}
 	for _, setback := range report.Setbacks {

@@ -43,9 +43,10 @@ func (q Question) Error() string { return string(q) }
 
 // Saved is an upload that the servers have acknowledged.
 type Saved struct {
-	Conflict string `json:"conflict,omitempty"` // Why it is a conflict copy.
-	Doubt    string `json:"doubt,omitempty"`
-	Moment   string `json:"moment,omitempty"` // For the next upload's Knowledge.Read.
+	Conflict string   `json:"conflict,omitempty"` // Why it is a conflict copy.
+	Doubt    string   `json:"doubt,omitempty"`
+	Moment   string   `json:"moment,omitempty"`  // For the next upload's Knowledge.Read.
+	Receipt  *Receipt `json:"receipt,omitempty"` // Of a file.
 }
 
 // Upload commits only once the last byte is stored, so one that is cut publishes nothing, not even its directories.
@@ -73,6 +74,9 @@ func (w Writer) Upload(ctx context.Context, u Upload) (Saved, error) {
 	}
 	last := len(outcomes) - 1
 	saved := Saved{Doubt: request.Ops[last].Doubt.GetReason()}
+	if u.Body != nil {
+		saved.Receipt = &Receipt{w.FolderID(), w.Grant.Folder.Name, u.Path, outcomes[last].File, outcomes[last].Revision, download.ETag(got.content), w.Grant.Restored}
+	}
 	switch outcomes[last].Result {
 	case wire.Outcome_DROPPED, wire.Outcome_REFUSED:
 		return saved, refusal("%s", outcomes[last].Reason)

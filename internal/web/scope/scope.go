@@ -105,6 +105,15 @@ func (f Folder) History(ctx context.Context, path []byte, last int) (revisions [
 	}
 }
 
+// IsPurged is false for a file that the folder has no record of.
+func (f Folder) IsPurged(ctx context.Context, file uint64) (bool, error) {
+	reply, err := f.shards.History(ctx, &wire.HistoryRequest{Folder: f.folder, File: file, WithPurged: true, Last: 1, OnlySizes: true})
+	if rpc.CodeOf(err) == rpc.NotFound {
+		return false, nil
+	}
+	return slices.ContainsFunc(reply.GetRevisions(), func(r *wire.Revision) bool { return r.Purge != nil }), err
+}
+
 // Search returns about so many of the living and deleted files whose paths have a text, and whether those are all.
 func (f Folder) Search(ctx context.Context, text string, most int) (found []*wire.Listed, all bool, _ error) {
 	for request := (&wire.FindRequest{Folder: f.folder, Text: text, LastNames: true}); len(found) < most && !all; {
@@ -121,11 +130,7 @@ func (f Folder) Search(ctx context.Context, text string, most int) (found []*wir
 }
 
 // PlanUndeletion works out how a device would bring back a deleted file or tree.
-func (f Folder) PlanUndeletion(ctx context.Context, path []byte, device string) (plan rewind.Plan, _ error) {
-	for request := (&wire.RewindRequest{Folder: f.folder, Path: bytes.Trim(path, "/"), Asker: device}); ; {
-		reply, err := f.shards.Rewind(ctx, request)
-		if plan, request.Page = append(plan, reply.GetSteps()...), reply.GetNextPage(); len(request.Page) == 0 {
-			return plan, err
-		}
-	}
+func (f Folder) PlanUndeletion(ctx context.Context, path []byte, device string) (*rewind.List, error) {
+	plan := new(rewind.List)
+	return plan, rewind.Fetch(ctx, f.shards.Rewind, &wire.RewindRequest{Folder: f.folder, Path: bytes.Trim(path, "/"), Asker: device}, plan.Add, nil)
 }

@@ -18,6 +18,7 @@ import (
 	"vouch/internal/device/rules/plan"
 	"vouch/internal/device/sync/locks"
 	"vouch/internal/device/vfs"
+	"vouch/internal/wire"
 )
 
 // What the module says by ioctl, and asks as extended attributes.
@@ -109,7 +110,9 @@ func (f *FileSystem) program(p vfs.Process) vfs.Process {
 // GetXattr answers the module's questions too.
 func (f *FileSystem) GetXattr(node vfs.Node, name string) ([]byte, error) {
 	if like, isAsked := strings.CutPrefix(name, askName); isAsked {
-		if found := f.nameLike(node, spelling.FromWire(like)); found != "" {
+		if node.IsPast() { // Its names are in another order, so Samba must read the directory.
+			return nil, syscall.ENOTSUP
+		} else if found := f.nameLike(node, spelling.FromWire(like)); found != "" {
 			return []byte(spelling.ToWire(found)), nil
 		}
 		return nil, syscall.ENOENT
@@ -129,7 +132,9 @@ func (f *FileSystem) GetXattr(node vfs.Node, name string) ([]byte, error) {
 
 func (f *FileSystem) nameLike(directory vfs.Node, name string) (found string) {
 	if directory != vfs.Root {
-		if found = f.neighbour(directory, name); found == "" {
+		if found = f.neighbour(directory, name); found == "" && plan.Alike(name, wire.PastName) && f.has(directory, wire.PastName) {
+			return wire.PastName
+		} else if found == "" {
 			return f.lockedLike(directory, name)
 		} else if f.shown(place{directory, found}) != found {
 			return ""
@@ -141,6 +146,14 @@ func (f *FileSystem) nameLike(directory vfs.Node, name string) (found string) {
 		return folders[i]
 	}
 	return ""
+}
+
+func (f *FileSystem) has(directory vfs.Node, name string) bool {
+	attr, err := f.Lookup(directory, name)
+	if err == nil {
+		f.Forget(attr.Node, 1)
+	}
+	return err == nil
 }
 
 // lockedLike returns a name that another device has locked, and that a share takes for this one.

@@ -32,7 +32,7 @@ type moment struct {
 
 // parseWhen returns the request that finds a moment, or nil for a name that cannot be one.
 func parseWhen(folder uint64, when string) *wire.PastRequest {
-	if at, err := time.Parse(time.RFC3339, when); err == nil {
+	if at, isTime := wire.ParsePastTime(when); isTime {
 		const second = int64(time.Second)
 		seconds := min(max(at.Unix(), 0), math.MaxInt64/second-1) // Past that, nanoseconds overflow.
 		return &wire.PastRequest{Folder: folder, TimeNs: new(seconds*second + int64(at.Nanosecond()))}
@@ -69,7 +69,7 @@ func (f *FileSystem) findMoment(top *node, when string) (*moment, error) {
 	m := &moment{folder: top.folder, label: request.Label, confirmed: time.Now(), doubts: f.doubts.Load()}
 	reply, err := f.cfg.Servers.Past(waiting(f.ctx), request)
 	if code := rpc.CodeOf(err); code == rpc.Invalid || code == rpc.NotFound && request.Label == "" { // An errno cannot say why.
-		f.Explain(top.directory, fmt.Sprintf("%s/%s cannot be opened: %s", Name, when, rpc.AsError(err).Message))
+		f.Explain(top.directory, fmt.Sprintf("%s/%s cannot be opened: %s", wire.PastName, when, rpc.AsError(err).Message))
 	}
 	if err != nil {
 		return nil, failure(err, syscall.ENOENT)

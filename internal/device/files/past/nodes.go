@@ -132,7 +132,7 @@ func (f *FileSystem) Lookup(directory vfs.Node, name string) (vfs.Attr, error) {
 func (f *FileSystem) lookup(at place, present func() (vfs.Attr, error)) (vfs.Attr, error) {
 	if !at.directory.IsPast() {
 		attr, err := present()
-		if at.name == Name && errors.Is(err, syscall.ENOENT) {
+		if at.name == wire.PastName && errors.Is(err, syscall.ENOENT) {
 			if way, _ := f.WayTo(at.directory); len(way) == 1 {
 				if folder := f.cfg.Folder(way[0]); folder != 0 {
 					return f.found(at, folder, nil, directoryAt(0, time.Now().UnixNano()), 0), nil

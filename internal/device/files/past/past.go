@@ -14,9 +14,6 @@ import (
 	"vouch/internal/wire"
 )
 
-// Name is that of the way in, at the top of each folder.
-const Name = ".vouchpast"
-
 // Core is the device's file system.
 type Core interface {
 	vfs.FileSystem

@@ -100,7 +100,7 @@ func (r *rig) purge(file uint64) {
 
 func (r *rig) walk(names ...string) (at vfs.Node, _ error) {
 	at = top
-	for _, name := range append([]string{Name, "then"}, names...) {
+	for _, name := range append([]string{wire.PastName, "then"}, names...) {
 		attr, err := r.Lookup(at, name)
 		if err != nil {
 			return 0, err
@@ -244,12 +244,12 @@ func TestWalksAndLongReadsTakeFewRoundTripsAndFetchNothingTwice(t *testing.T) {
 }
 
 func FuzzAWhenIsALabelOrATimeOrNothing(f *testing.F) {
-	for _, when := range []string{"v1", "2027-01-05T09:00:00Z", "0001-01-01T00:00:00+23:00", "9999-12-31T23:59:59.999999999Z", ".git", ""} {
+	for _, when := range []string{"v1", "2027-01-05T09:00:00Z", "2027-01-05T090000+0100", "0001-01-01T00:00:00+23:00", "9999-12-31T23:59:59.999999999Z", ".git", ""} {
 		f.Add(when)
 	}
 	f.Fuzz(func(t *testing.T, when string) {
 		request := parseWhen(folderID, when)
-		if at, err := time.Parse(time.RFC3339, when); err == nil {
+		if at, isTime := wire.ParsePastTime(when); isTime {
 			require.Equal(t, at.Year() > 2100, time.Unix(0, *request.TimeNs).In(at.Location()).Year() > 2100)
 		} else {
 			require.Equal(t, wire.CheckLabel(when) == nil, request != nil && request.Label == when)

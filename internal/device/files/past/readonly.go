@@ -6,6 +6,7 @@ import (
 	"syscall"
 
 	"vouch/internal/device/vfs"
+	"vouch/internal/wire"
 )
 
 // Create implements vfs.FileSystem, as all of this file does. Nothing changes in the past, and so nothing there needs syncing.
@@ -42,12 +43,20 @@ func (f *FileSystem) Link(p vfs.Process, node, directory vfs.Node, name string) 
 	return f.Core.Link(p, node, directory, name)
 }
 
-// Rename is refused to or from there.
+// Rename is refused to or from there, and onto the way in.
 func (f *FileSystem) Rename(p vfs.Process, from vfs.Node, fromName string, to vfs.Node, toName string, mode vfs.RenameMode) error {
-	if from.IsPast() || to.IsPast() {
+	if from.IsPast() || to.IsPast() || f.isWayIn(to, toName) {
 		return syscall.EROFS
 	}
 	return f.Core.Rename(p, from, fromName, to, toName, mode)
+}
+
+func (f *FileSystem) isWayIn(directory vfs.Node, name string) bool {
+	if name != wire.PastName {
+		return false
+	}
+	way, _ := f.WayTo(directory)
+	return len(way) == 1
 }
 
 // Unlink is refused there.

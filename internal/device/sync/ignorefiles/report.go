@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"fmt"
+	"iter"
 	"slices"
 	"strings"
 
@@ -34,20 +35,43 @@ func (b *Book) Report(s *report.Status, f *tree.Folder) {
 
 // unshared counts the once-ignored entries in directories that sync, and returns the first of them.
 func (b *Book) unshared(f *tree.Folder) (tops []tree.File, count int) {
-	prefix := b.tables.Unshared.In(f)
-	for k, value := range b.index.From(prefix, prefix) {
-		if !bytes.Equal(value, nameTaken) {
-			continue
-		}
-		if count++; len(tops) < MaxListed {
-			if e := b.core.At(f, tree.PlaceIn(binary.BigEndian.Uint64(k[len(prefix):]), string(k[len(prefix)+8:]))); e.GetIgnored() && !b.Ignores(e, e.Place) {
-				tops = append(tops, e)
-			} else {
-				count--
-			}
+	for k := range b.takenNames(f) {
+		if len(tops) == MaxListed {
+			count++
+		} else if e, is := b.unsharedAt(f, k); is {
+			tops, count = append(tops, e), count+1
 		}
 	}
 	return tops, count
+}
+
+// takenNames yields the directory and the name of each that a once-ignored file has.
+func (b *Book) takenNames(f *tree.Folder) iter.Seq[[]byte] {
+	return func(yield func([]byte) bool) {
+		prefix := b.tables.Unshared.In(f)
+		for k, value := range b.index.From(prefix, prefix) {
+			if bytes.Equal(value, nameTaken) && !yield(k[len(prefix):]) {
+				return
+			}
+		}
+	}
+}
+
+func (b *Book) unsharedAt(f *tree.Folder, taken []byte) (tree.File, bool) {
+	e := b.core.At(f, tree.PlaceIn(binary.BigEndian.Uint64(taken), string(taken[8:])))
+	return e, e.GetIgnored() && !b.Ignores(e, e.Place)
+}
+
+// HasUnshared reports whether status lists any file as unshared.
+func (b *Book) HasUnshared() bool {
+	for f := range b.folders {
+		for k := range b.takenNames(f) {
+			if _, is := b.unsharedAt(f, k); is {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // withContents adds what is in some directories, unless that is too much to list.

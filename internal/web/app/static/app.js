@@ -2,7 +2,8 @@
 
 import { fetchPage, find } from "./page.js";
 import { noteRead } from "./reads.js";
-import { takeUploads } from "./upload.js";
+import { lostUploads } from "./receipts.js";
+import { showLost, takeUploads } from "./upload.js";
 
 const main = find("main");
 const previewBytes = 1 << 20;
@@ -142,7 +143,9 @@ async function showCount(badge) {
     sessionStorage.setItem("count", main.dataset.count ?? String(await (await fetch("/attention?count")).json()));
     sessionStorage.setItem("counted", String(Date.now()));
   }
-  badge.textContent = sessionStorage.getItem("count");
+  const lost = await lostUploads().catch((error) => (console.error(error), []));
+  if (main.dataset.count) showLost(lost, () => showCount(badge));
+  badge.textContent = String(Number(sessionStorage.getItem("count")) + lost.length);
   badge.hidden = badge.textContent === "0";
 }
 

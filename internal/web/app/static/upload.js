@@ -2,6 +2,7 @@
 
 import { find } from "./page.js";
 import { lastRead, noteRead } from "./reads.js";
+import { forget, keep } from "./receipts.js";
 
 /**
  * @typedef {object} Upload
@@ -10,9 +11,10 @@ import { lastRead, noteRead } from "./reads.js";
  * @property {string} seen How new the listing was that it was dropped on.
  * @property {number} dropped
  * @property {boolean} [insist]
+ * @property {string} [address] If it is not in the page's directory.
  */
 
-/** @typedef {{error?: string, question?: boolean, braked?: boolean, conflict?: string, doubt?: string, moment?: string}} Answer */
+/** @typedef {{error?: string, question?: boolean, braked?: boolean, conflict?: string, doubt?: string, moment?: string, receipt?: import("./receipts.js").Receipt}} Answer */
 
 const atOnce = 4;
 
@@ -111,7 +113,7 @@ class Queue {
    * @returns {void}
    */
   send(upload) {
-    const address = this.directory + upload.path.split("/").map(encodeURIComponent).join("/");
+    const address = upload.address ?? this.directory + upload.path.split("/").map(encodeURIComponent).join("/");
     const waited = String(Math.round(performance.now() - upload.dropped));
     const query = new URLSearchParams({ seen: upload.seen, read: lastRead(address), modified: String(upload.file?.lastModified), waited });
     const request = new XMLHttpRequest();
@@ -125,9 +127,10 @@ class Queue {
       if (this.running.has(request)) this.running.set(request, loaded);
       this.show();
     };
-    request.onloadend = () => {
+    request.onloadend = async () => {
       /** @type {Answer} */
       const answer = request.response ?? {};
+      if (answer.receipt) await keep(answer.receipt).catch(console.error); // It is saved all the same.
       row.remove();
       this.running.delete(request);
       this.bytes.done += upload.file?.size ?? 0;
@@ -161,7 +164,7 @@ class Queue {
     const row = this.row(upload.path);
     add(row, "small", error, "bad");
     add(row, "button", braked ? "I mean it: go on" : question ? "Upload anyway" : "Try again", "plain").onclick = async () => {
-      if (braked) await fetch(this.directory, { method: "POST", body: new URLSearchParams({ do: "approve" }), redirect: "manual" });
+      if (braked) await fetch(upload.address ?? this.directory, { method: "POST", body: new URLSearchParams({ do: "approve" }), redirect: "manual" });
       row.remove();
       this.push(braked ? this.braked.splice(0) : [{ ...upload, insist: upload.insist || question }]);
     };
@@ -212,4 +215,32 @@ export function takeUploads(main, refresh) {
       queue.show();
     }
   });
+}
+
+/** @type {Queue | undefined} */
+let again;
+
+/**
+ * Has the page of what is to settle list the uploads that a restore has lost.
+ * @param {import("./receipts.js").Lost[]} lost
+ * @param {() => unknown} refresh
+ * @returns {void}
+ */
+export function showLost(lost, refresh) {
+  const pattern = /** @type {HTMLTemplateElement} */ (find("#lost"));
+  document.querySelectorAll(".lost").forEach((card) => card.remove());
+  document.querySelector("#settled")?.toggleAttribute("hidden", lost.length > 0);
+  for (const { kept, name, address } of lost) {
+    const card = document.importNode(pattern.content, true);
+    const chooser = /** @type {HTMLInputElement} */ (find("input", card));
+    find("bdi", card).textContent = name;
+    find("[name=forget]", card).onclick = () => forget(kept).then(refresh);
+    Object.assign(find("[name=again]", card), { hidden: !address, onclick: () => chooser.click() });
+    chooser.onchange = () => {
+      again ??= new Queue("/", refresh);
+      again.files.all++;
+      again.push([...(chooser.files ?? [])].map((file) => ({ path: name, address, file, seen: "", dropped: performance.now() })));
+    };
+    pattern.before(card);
+  }
 }
