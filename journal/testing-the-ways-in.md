@@ -51,6 +51,6 @@ Faults were planted in a build, and the check was run for 15 s with seed 1, once
 | Share: writes past 8 MiB are dropped | Caught | Caught |
 | Share: a cut between two renames takes the first | **Missed** | Caught |
 
-- The lost upload made `log` fail for two minutes. That ended the story with an error, and the checker excuses one that overlaps an outage of two servers, as any so long does. The servers' word that there is no such file is now an answer.
+- The lost upload made `log` fail for two minutes. That ended the story with an error, and the checker excuses one that overlaps an outage of two servers, as any so long does. The servers' word that there is no such file is now an answer, and so is a deletion in its history.
 - Each cut upload was followed at once by a kill of the front, which stopped the planted front before it could commit. Cuts now come after the last kill, and are looked for at the story's end.
 - Two of the new steps first missed their own plants: one was also followed by a kill, and `smbclient` exits after `put -`, so it never made the rename. A story that has not caught a plant proves little.

@@ -121,7 +121,10 @@ func (t *telling) person() string {
 
 // revisions returns what each of a file's holds, oldest first, and their marks.
 func (u user) revisions(name string) (contents []string, doubts []bool) {
-	var log []struct{ Revision, Doubt string }
+	var log []struct {
+		Revision, Doubt string
+		Deleted         bool
+	}
 	var listed []byte
 	var err error
 	// The servers' word that there is no such file is an answer. As an error, an outage might excuse it.
@@ -134,7 +137,11 @@ func (u user) revisions(name string) (contents []string, doubts []bool) {
 	}
 	must(json.Unmarshal(got(listed, err), &log))
 	for _, r := range log {
-		contents, doubts = append(contents, brief(u.insist("cat", u.at(name), "--revision", r.Revision))), append(doubts, r.Doubt != "")
+		content := "(deleted)"
+		if !r.Deleted {
+			content = brief(u.insist("cat", u.at(name), "--revision", r.Revision))
+		}
+		contents, doubts = append(contents, content), append(doubts, r.Doubt != "")
 	}
 	return contents, doubts
 }
@@ -174,7 +181,9 @@ func browsers(t *telling, ann, _ user) {
 		whole, crashed := fmt.Sprint("whole", i), fmt.Sprint("crashed", i)
 		texts[whole], texts[crashed] = noise(size), noise(size)
 		fates[whole] = soon(func() bool { return b.upload(whole, strings.NewReader(texts[whole]), size, seen, "") }) // Equal bytes are one revision.
-		if t.claim("an upload is acknowledged in the end", true, fates[whole]); size < 1<<20 {
+		if t.claim("an upload is acknowledged in the end", true, fates[whole]); !fates[whole] {
+			return
+		} else if size < 1<<20 {
 			t.within(promised, "an upload arrives", func() bool { return ann.has(whole) })
 		}
 		killed := make(chan struct{})
