@@ -104,6 +104,7 @@ func shares(t *telling, ann, _ user) {
 		return string(text), err
 	}, func() {
 		c.cutSave("film", func() {})
+		soon(func() bool { return c.hosted.status().Open == 0 }) // Samba may still have writes of that connection.
 		t.sync(c.hosted)
 		c.put("film", after)
 		t.sync(c.hosted, ann)
