@@ -176,11 +176,14 @@ func browsers(t *telling, ann, _ user) {
 	seen := b.list()
 
 	// Whatever befalls an upload, it is one whole revision or none, and the first if it was acknowledged.
-	fates, texts := map[string]bool{}, map[string]string{}
+	fates, texts, tries := map[string]bool{}, map[string]string{}, map[string]int{}
 	for i, size := range sizes {
 		whole, crashed := fmt.Sprint("whole", i), fmt.Sprint("crashed", i)
 		texts[whole], texts[crashed] = noise(size), noise(size)
-		fates[whole] = soon(func() bool { return b.upload(whole, strings.NewReader(texts[whole]), size, seen, "") }) // Equal bytes are one revision.
+		fates[whole] = soon(func() bool {
+			tries[whole]++
+			return b.upload(whole, strings.NewReader(texts[whole]), size, seen, "")
+		})
 		if t.claim("an upload is acknowledged in the end", true, fates[whole]); !fates[whole] {
 			return
 		} else if size < 1<<20 {
@@ -197,6 +200,9 @@ func browsers(t *telling, ann, _ user) {
 	for name, isSaved := range fates {
 		if isSaved || ann.has(name) {
 			contents, _ := ann.revisions(name)
+			if tries[name] > 1 { // One whose answer was lost may have been saved too.
+				contents = slices.Compact(contents)
+			}
 			t.claim(name+" is one whole revision", []string{brief([]byte(texts[name]))}, contents)
 			_, downloaded := b.get(b.directory + "/" + name + "?download")
 			t.claim("and downloads whole", brief([]byte(texts[name])), brief([]byte(downloaded)))
