@@ -229,7 +229,9 @@ func browsers(t *telling, ann, _ user) {
 			err = errors.New(text)
 		}
 		return text, err
-	}, func() { soon(func() bool { return b.upload("film", strings.NewReader(after), len(after), seen, seen) }) }, before, after))
+	}, func() {
+		soon(func() bool { return b.upload("film", strings.NewReader(after), len(after), seen, seen) })
+	}, before, after))
 	t.sync(ann)
 	contents, _ := ann.revisions("film")
 	t.claim("the history of a replaced file", []string{brief([]byte(before)), brief([]byte(after))}, slices.Compact(contents))
