@@ -8,12 +8,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"vouch/internal/device/files"
-	"vouch/internal/testbed/known"
 )
 
 // meetMarkerLate changes "doc" on a device that has yet to read a colleague's save of it and their marker.
 // It returns once the marker shows, with more of the log to come. A device's first change after an outage waits for all of that.
-func meetMarkerLate(s *servers, isFirstChange bool, change func(a *member)) (a, b *member) {
+func meetMarkerLate(s *servers, isFirstChange bool, change, later func(*member)) (a, b *member) {
 	a, b = s.join("a"), s.join("b")
 	b.write("doc", "old")
 	settle(b, a)
@@ -33,6 +32,8 @@ func meetMarkerLate(s *servers, isFirstChange bool, change func(a *member)) (a, 
 	b.write("doc", "new")
 	b.mkdir("DONE")
 	backlog("after")
+	later(b)
+	b.wait()
 	require.Equal(s.t, "old", a.read("doc"))
 	change(a)
 	require.Eventually(s.t, func() bool { return a.look("DONE") == nil }, time.Minute, 100*time.Millisecond)
@@ -55,16 +56,29 @@ func TestAChangeHereHidesNothingPastAMarkerWhileTheLogIsLate(t *testing.T) {
 		for _, isFirstChange := range []bool{false, true} {
 			t.Run(fmt.Sprint(name, ", first change ", isFirstChange), func(t *testing.T) {
 				inBubble(t, func(t *testing.T, s *servers) {
-					a, b := meetMarkerLate(s, isFirstChange, c.change)
-					var wrong error
-					if text := a.read(c.path); text != "new" {
-						wrong = fmt.Errorf("%q beside the marker", text)
-					}
+					a, b := meetMarkerLate(s, isFirstChange, c.change, func(*member) {})
+					require.Equal(t, "new", a.read(c.path), "beside the marker")
 					require.Equal(t, "new", requireSame(a, b)[c.path])
 					require.Len(t, a.Conflicts(), c.copies)
 					require.NoError(t, a.Audit())
-					known.Fails(t, "beside the marker", wrong)
 				})
+			})
+		}
+	}
+}
+
+func TestASaveThatGaveWayInALateLogIsNoCopyIfTheRestOfThatClearsItsWay(t *testing.T) {
+	for name, later := range map[string]func(b *member){
+		"deleted": func(b *member) { b.remove("doc") },
+		"equal":   func(b *member) { b.write("doc", "mine") },
+	} {
+		for _, isFirstChange := range []bool{false, true} {
+			inBubble(t, func(t *testing.T, s *servers) {
+				a, b := meetMarkerLate(s, isFirstChange, func(a *member) { a.write("doc", "mine") }, later)
+				require.Equal(t, "new", a.read("doc"), "beside the marker")
+				require.Equal(t, "mine", requireSame(a, b)["doc"], "%s, %v", name, isFirstChange)
+				require.Empty(t, a.Conflicts(), "%s, %v", name, isFirstChange)
+				require.NoError(t, a.Audit())
 			})
 		}
 	}

@@ -5,8 +5,6 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"vouch/internal/testbed/known"
 )
 
 func TestAFileKeepsItsNameUntilTheWinnerCanTakeIt(t *testing.T) {
@@ -30,9 +28,8 @@ func TestAFileKeepsItsNameUntilTheWinnerCanTakeIt(t *testing.T) {
 
 		inUse.sync().close()
 		time.Sleep(5 * time.Second)
-		gap := a.look("doc")
+		require.Equal(t, "theirs", a.read("doc"))
 		g.holdsCommits.Store(false)
 		require.Equal(t, "theirs", requireSame(a, b)["doc"])
-		known.Fails(t, "no such file", gap)
 	})
 }

@@ -40,9 +40,9 @@ func (c *Core) finishAnswered(f *folder) {
 		case e.Remote == nil && o.Outcome.File != e.id:
 			e.Landed = o.Outcome.File
 		case e.Remote != nil && !e.isDir():
-			// A conflict copy that has been given another name keeps it without a gap.
-			// One that has the original's name gives that up when the winner has arrived.
-			if e.Landed = 0; o.Outcome.File != e.id && !e.Agreed.Place.EqualVT(e.Remote.Place) {
+			// A conflict copy that has been given another name here keeps it without a gap. Any other follows its original.
+			isMoved := e.Landed != 0 || c.requests(e).LeaveName()
+			if e.Landed = 0; isMoved && o.Outcome.File != e.id && !e.Agreed.Place.EqualVT(e.Remote.Place) {
 				e.Landed = o.Outcome.File
 			}
 		}

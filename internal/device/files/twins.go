@@ -20,7 +20,7 @@ func (c *Core) joinTwin(e *file) *file {
 		return nil
 	}
 	e.AttributesUnsent = e.AttributesUnsent || len(ops) > 1
-	if ops[0].State == outbox.Sent {
+	if ops[0].State == outbox.Sent || ops[0].Outcome != nil {
 		c.reassign(ops, key{e.folder, c.newID()})
 	}
 	for _, o := range slices.Clone(c.queued[e.key]) {

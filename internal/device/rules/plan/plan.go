@@ -45,6 +45,9 @@ const (
 	Agree
 )
 
+// Waits reports whether something on this device must end first.
+func (s Step) Waits() bool { return s == AwaitServers || s == AwaitWriter }
+
 // Facts is what an entry does not say about itself.
 type Facts struct {
 	Queued bool // It has ops whose effects have not come back yet.
