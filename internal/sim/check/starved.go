@@ -20,6 +20,7 @@ type Confession struct {
 // WatchStatus records when some devices confess, until ctx ends. Two readings in a row stand for the time between them.
 func (r *Recorder) WatchStatus(ctx context.Context, confesses map[int]func() bool) {
 	for last := map[int]Time{}; clock.Sleep(ctx, statusInterval); {
+		var said []Confession
 		for device, says := range confesses {
 			if !says() {
 				delete(last, device)
@@ -27,9 +28,12 @@ func (r *Recorder) WatchStatus(ctx context.Context, confesses map[int]func() boo
 			}
 			now := r.Now()
 			if before, did := last[device]; did {
-				r.Record(func(h *History) { h.Confessions = append(h.Confessions, Confession{Span{before, now}, int32(device)}) })
+				said = append(said, Confession{Span{before, now}, int32(device)})
 			}
 			last[device] = now
+		}
+		if said != nil { // Once, since a starved process waits long for each lock.
+			r.Record(func(h *History) { h.Confessions = append(h.Confessions, said...) })
 		}
 	}
 }

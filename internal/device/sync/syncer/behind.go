@@ -51,18 +51,31 @@ func (s *Syncer) backlog() (b backlog) {
 		b.transit = last.age
 	}
 	b.catchingUp = s.catchUps.longest()
-	b.starved = b.late() > promptly/2 && s.starved() // Before the promise is broken, and not after.
+	b.starved = b.late() > promptly/2 && s.hunger.isStarved() // Before the promise is broken, and not after.
 	return b
 }
 
 func (b backlog) late() time.Duration { return max(b.news, b.transit) + b.content }
 
-// Excuse is what the status says of a connected device that is itself too slow for its folders, or is empty.
+// Excuse is what the status says of a device that is itself too slow for its folders, or is empty.
 func (s *Syncer) Excuse() string {
-	if !s.link.Status().Connected {
-		return ""
+	if turn := s.hunger.turn(); turn >= hopelessTurn { // Each lock would cost it another.
+		s.hunger.note()
+		return fmt.Sprintf("this device shows others' changes late, because %s: each step of its work waits %v", lacksProcessor, turn.Truncate(time.Second))
 	}
-	return s.backlog().excuse()
+	var b backlog
+	isConnected := s.link.Status().Connected
+	if isConnected {
+		b = s.backlog()
+	}
+	if b.starved && !b.narrow {
+		s.hunger.note()
+	}
+	lingers := s.hunger.lingers(!isConnected || b.catchingUp > 0 || b.late() > promptly/4)
+	if excuse := b.excuse(); excuse != "" || !lingers {
+		return excuse
+	}
+	return "this device may still be behind with others' changes, because it has lately had too little processor time"
 }
 
 // excuse says why the device itself is late with others' changes, or is empty. A large file takes long on any link, so content alone is no sign.
@@ -70,7 +83,7 @@ func (b backlog) excuse() string {
 	late, why := b.content, "its link is too slow for its folders"
 	switch {
 	case b.starved && !b.narrow:
-		late, why = b.late(), "it gets too little processor time for its folders"
+		late, why = b.late(), lacksProcessor
 	case b.news > promptly:
 		late, why = max(b.news, b.content), "its processor or disk is too slow for its folders"
 	case b.catchingUp > promptly:

@@ -20,7 +20,7 @@ func (l lagging) Lag() *wire.Lag { return &wire.Lag{Files: 1, LongestMs: l.by.Mi
 
 func TestADeviceThatIsItselfTooSlowSaysSo(t *testing.T) {
 	s := New(Config{})
-	s.reporter, s.starved = lagging{by: time.Minute}, func() bool { return false }
+	s.reporter, s.hunger.isStarved = lagging{by: time.Minute}, func() bool { return false }
 	require.Empty(t, s.backlog().excuse(), "a large file on a fast link")
 	s.SetLimits(0, 64<<10)
 	require.Contains(t, s.backlog().excuse(), "is 1m0s behind with others' changes, because its link, or `vouch limit")
@@ -89,7 +89,7 @@ func TestAStarvedDeviceSaysSoBeforeItIsLate(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s, starved := New(Config{}), false
 		s.mu.Lock()
-		s.core, s.live, s.starved = new(learner), &session{ctx: t.Context()}, func() bool { return starved }
+		s.core, s.live, s.hunger.isStarved = new(learner), &session{ctx: t.Context()}, func() bool { return starved }
 		s.mu.Unlock()
 		s.contact.made(&wire.Welcome{TimeNs: time.Now().UnixNano()})
 		time.Sleep(time.Minute)

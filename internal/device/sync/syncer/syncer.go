@@ -62,7 +62,7 @@ type Syncer struct {
 	contact  contact
 	catchUps catchUps
 	transit  transit
-	starved  func() bool
+	hunger   hunger
 	access   atomic.Pointer[access]
 	welcomed chan struct{} // Closed once the device has been told its folders.
 
@@ -88,7 +88,7 @@ func New(cfg Config) *Syncer {
 	cfg.Logger = cmp.Or(cfg.Logger, slog.Default())
 	s := &Syncer{
 		cfg:       cfg,
-		starved:   runqueue.Starved,
+		hunger:    hunger{isStarved: runqueue.Starved, turn: runqueue.Turn},
 		welcomed:  make(chan struct{}),
 		followers: map[uint64]context.CancelFunc{},
 		followed:  map[uint64]chan struct{}{},
