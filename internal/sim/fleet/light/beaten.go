@@ -34,9 +34,9 @@ func (l *local) noteStale(read *file) {
 	}
 }
 
-// mayGiveWay is false while a save is being written, or an answer is ahead of the log.
+// mayGiveWay is false while a save is being written, or the log has told how the race ended.
 func (l *local) mayGiveWay() bool {
-	return len(l.ops) > 0 && l.member.queue.MaySend() && !slices.ContainsFunc(l.ops, func(o *op) bool { return o.Position == 0 || o.Outcome != nil })
+	return len(l.ops) > 0 && l.member.queue.MaySend() && !slices.ContainsFunc(l.ops, func(o *op) bool { return o.Position == 0 || o.IsInLog() })
 }
 
 func (l *local) verdict(head *file) race.Verdict {
