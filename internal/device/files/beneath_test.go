@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"vouch/internal/device/files"
+	"vouch/internal/testbed/known"
 	"vouch/internal/wire"
 )
 
@@ -48,7 +49,10 @@ func TestWhatShowsBeneathChangesThatHaveNotLost(t *testing.T) {
 		"MOVE save SAVE touch":     {1, 2, 3},
 		"SAVE delete":              {1},
 		"SAVE delete revive":       {1, 3},
-		"MOVE delete revive":       {1, 3},
+		"MOVE delete":              {1, 2},
+		"SAVE DELETE delete":       {1, 2},
+		"SAVE delete another":      {1, 2, 3},
+		"MOVE delete revive":       {1, 2, 3},
 		"DELETE delete revive":     {1, 2, 3},
 		"SAVE CREATE move":         {1, 2},
 		"MOVE SAVE save save SAVE": {1, 2, 3},
@@ -85,6 +89,8 @@ func TestWhatShowsBeneathChangesThatHaveNotLost(t *testing.T) {
 						m.remove(names[m])
 					case "create":
 						m.write(b.name, "under the name that the colleague moves it to")
+					case "another":
+						m.write("doc", "a new file of that name")
 					case "revive":
 						away.write("doc", "edited before it was deleted")
 						away.connect()
@@ -135,5 +141,29 @@ func TestASaveThatRevivesAFileShowsWhateverAwaitsItsTurn(t *testing.T) {
 		g.holdsCommits.Store(false)
 		require.Equal(t, shown, contents(requireSame(a, b, away)), steps)
 		require.NoError(t, a.Audit())
+	})
+}
+
+// Were it taken from its name meanwhile, its author's next save would make a second file.
+func TestAWaitingSaveHidesNoDeletionThatItDoesNotUndo(t *testing.T) {
+	inBubble(t, func(t *testing.T, s *servers) {
+		a, b, away := s.join("a"), s.join("b"), s.join("away")
+		b.write("doc", "first")
+		settle(b, a, away)
+		away.disconnect()
+		away.write("doc", "the winner")
+		g := a.connectToBusyGateway()
+		a.write("doc", "the loser")
+		b.remove("doc")
+		time.Sleep(time.Minute)
+		var late error
+		if text, err := a.tryRead("doc"); err == nil {
+			late = fmt.Errorf("a minute after its deletion it has %q", text)
+		}
+		away.connect()
+		away.wait()
+		g.holdsCommits.Store(false)
+		require.Equal(t, "the winner", requireSame(a, b)["doc"])
+		known.Fails(t, "a minute after its deletion", late)
 	})
 }

@@ -83,6 +83,7 @@ func TestANameThatGoesBackToASaveWhichBecameAConflictCopy(t *testing.T) {
 					settle(b, a)
 					a.disconnect()
 					a.as(editor).write("doc", "mine")
+					s.terse = true
 					b.write("doc", theirs)
 					b.wait()
 					release := s.withhold(theirs)

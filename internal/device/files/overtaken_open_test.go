@@ -17,6 +17,7 @@ func TestAnOpenThatTheWinnerOvertakesContinuesTheCopyThatItsNameShowed(t *testin
 		settle(b, a)
 		a.disconnect()
 		a.write("doc", "mine")
+		s.terse = true
 		b.write("doc", theirs)
 		b.wait()
 		release := s.withhold(theirs)

@@ -122,6 +122,9 @@ func (ops Ops) MayMerge(winner *wire.Content) bool {
 
 // ShowBeneath reports whether a file shows what its last revision changed, though ops that have not lost are queued on it.
 func (ops Ops) ShowBeneath(e *entry.Entry) bool {
+	if e.Remote.GetDeleted() { // What the ops may yet bring back has left that name.
+		return !e.Place.EqualVT(e.Remote.Place) && (ops.LeaveName() || entry.HasConflictName(e))
+	}
 	return e.Alive() && e.Saved != nil && !e.Saved.Partial && (ops.LeaveName() || e.Remote.Place.EqualVT(e.Place)) &&
 		(entry.SameContent(e.Saved.Content, e.Remote.Content) || !e.Remote.WroteContent() && slices.ContainsFunc(ops, saves))
 }

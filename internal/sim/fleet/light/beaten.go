@@ -98,4 +98,4 @@ func (l *local) giveUpName(winner *wire.Revision) bool {
 	return true
 }
 
-func conflictName(l *local) string { return fmt.Sprintf("conflict %x", l.id) }
+func conflictName(l *local) string { return fmt.Sprintf("%x (conflict from here)", l.id) }
