@@ -4,7 +4,7 @@
 - **Cause:** this kernel opens its process connector only to root. A producer that has ended and been collected before its consumer opens the file leaves no other trace, so a healthy one and a killed one look alike.
 - **Fix:** the package has a service, started by its socket, that opens a connector, passes it to the client and ends. It reads nothing from its caller. `doctor` warns if the client has none.
 - **At first** every user could then hear the process ids and exit codes of all, on the ground that Linux 6.6 allows that. But the service is only used where the kernel has refused, and a sandboxed service that is shown no other processes could reach its socket too.
-- **Now a user hears only of their own.** An event names no user, but a socket's filter runs in the process that forks or exits. The service attaches one in eBPF that compares that process's real user with the borrower's, and locks it. If the kernel refuses that filter, nothing is lent. So it stays on by default: it tells a user nothing of anybody else, and spares [1 in 160 files a mark](../healthy-work.md).
+- **Now a user hears only of their own.** An event names no user, but a socket's filter runs in the process that forks or exits. The service attaches one in eBPF that compares that process's real user with the borrower's, and locks it. If the kernel refuses that filter, nothing is lent. So it stays on by default: it tells a user nothing of anybody else, and spares [about 1 in 140 files a mark](../healthy-work.md).
 - **Cost:** the service has `CAP_BPF` too. A mount with `allow_other` is marked as if it had no connector. A producer under `sudo` that fails and is collected before its consumer opens the file goes unheard.
 - **Under systemd 252,** as process 1 of its own namespaces with only these two units, the socket started the service with its dynamic user and capabilities. Three borrowers each heard their own child and not root's, and could not remove the filter. The connector takes no subscription from another pid namespace, so there the events came because other clients on the machine had subscribed. The package's install script and a real boot were not tried.
 - **Rejected:** dropping the mark, which would let a killed producer's half file pass in silence. `CAP_NET_ADMIN` on the program, which gives far more. A relay of a user's own exits, whose news would come after the shell's next step.
