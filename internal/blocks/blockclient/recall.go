@@ -86,6 +86,8 @@ func (c *Client) recall(ctx context.Context, request *wire.RecallRequest, homes 
 			return checked(reply, key.Hash)
 		case code == rpc.NotFound:
 			return Block{}, fmt.Errorf("block %s: %w", key.Hash, ErrNotFound)
+		case code != rpc.Invalid && c.dialer.Credentials.Peer().Role == identity.Gateway: // Its callers need not learn the store's address.
+			verdict = ErrVaultAway
 		case code != rpc.Invalid:
 			verdict = fmt.Errorf("%w: %w", ErrVaultAway, err)
 		}

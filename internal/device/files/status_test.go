@@ -47,3 +47,25 @@ func TestAFileIsNotCalledLostOnceItsAuthorHasSentItAgain(t *testing.T) {
 		require.Contains(t, problems[1].Message, "lost: ")
 	})
 }
+
+func TestWhatHasComeBackIsNotCalledLostAgainAsItsFileMovesOn(t *testing.T) {
+	inBubble(t, func(t *testing.T, s *servers) {
+		a, b := studio(s)
+		strike := s.disaster(a, b)
+		b.write("moved", "first")
+		b.write("saved", "first")
+		requireSame(b, a)
+		strike()
+		connectInTurn(a)
+		require.NotContains(t, a.Status().Problems[1].Message, "saved since")
+		time.Sleep(time.Minute)
+		connectInTurn(b)
+		requireSame(b, a)
+		b.rename("moved", "elsewhere")
+		b.write("saved", "second")
+		requireSame(b, a)
+		problems := a.Status().Problems
+		require.Contains(t, problems[0].Message, "the servers have this content again")
+		require.Contains(t, problems[1].Message, "saved since")
+	})
+}
