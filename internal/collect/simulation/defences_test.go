@@ -89,7 +89,8 @@ func TestRemovingARarelyNeededDefenceBreaksAPromise(t *testing.T) {
 		{"TestAnObjectThatIsFoundDamagedOnItsWayBackStaysCold", defence{"a damaged object stays cold", "meta/catalog/cold.go", "> 0 && !o.Damaged && ", "> 0 && "}},
 		{"TestStraysAreSearchedAgainOnceAnObjectIsMissed", defence{"strays are searched again after damage", "meta/catalog/apply.go", "c.State.Salvaged = 0", ""}},
 	} {
-		if *rare {
+		// No seed can miss two of them. A keeper whose upload fails ends its term anyway, and nothing is promised of a block whose object was being deleted.
+		if *rare && race.name != "an audit begins with a term" && race.name != "strays are searched again after damage" {
 			removeEach(t, "TheVaultKeeps", 40, 3000, []defence{race.defence})
 			continue
 		}

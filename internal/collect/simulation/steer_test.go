@@ -43,12 +43,20 @@ func (w *site) beforePut(name string) {
 	}
 }
 
-// beforeRead has a reader's object lose its other blocks, and be deleted.
+// beforeRead has a reader's object replaced, and deleted.
 func (w *site) beforeRead(name string) {
-	if w.steers(4) {
-		w.dropHistory(0)
-		w.dropHistory(1)
+	if id := wire.ParseObjectID(strings.TrimPrefix(name, "blocks/1/")); id != nil && w.steers(4) {
+		w.ruin(id)
 		w.waitFor(func() bool { return w.bucket.Bytes(name) == nil })
+	}
+}
+
+// beforeQuery comes as a keeper asks which of the blocks that it has read are still to come back.
+func (w *site) beforeQuery(q *wire.VaultQuery) {
+	if q.Kind == wire.VaultQuery_COLD && len(q.Keys) > 0 && strings.HasPrefix(w.current.owner, "keeper") && w.steers(4) {
+		for _, o := range w.locate(wire.ReadKey(q.Keys)).Objects {
+			w.ruin(o.Id)
+		}
 	}
 }
 
@@ -58,15 +66,15 @@ func (w *site) beforeCommand(command *wire.VaultCommand) {
 	switch {
 	case len(command.Shelve) > 0:
 		w.shelvings = append(w.shelvings, command)
-	case len(moved) > 0 && w.state().LocalFor() == 0 && w.spoils && w.steers(2):
-		w.ruin(moved[0])
 	case len(moved) > 0 && w.state().LocalFor() == 0 && w.steers(2):
 		w.setLocalFor(time.Second)
 		w.sleep(1000)
 		w.setLocalFor(0)
 	}
-	if rows := w.query(&wire.VaultQuery{Kind: wire.VaultQuery_OBJECTS}).Objects; command.Pass.GetWalked() != nil && w.spoils && len(rows) > 0 && w.steers(2) {
-		w.ruin(rows[w.random.IntN(len(rows))].Id)
+	if command.Pass.GetWalked() != nil && w.steers(4) {
+		for _, o := range w.locate(w.some()).Objects {
+			w.ruin(o.Id)
+		}
 	}
 }
 

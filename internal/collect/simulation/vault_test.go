@@ -87,15 +87,16 @@ type vaultWorld struct {
 
 	steered, goesBack, spoils, restores bool
 
-	landed              map[string]int  // The step in which each object did.
-	doomed              map[string]bool // Some delete has been sent for it.
-	spoilt              map[string]bool
-	verified            map[string]bool       // It has been read back whole, and was sound.
-	died                map[wire.BlockKey]int // The last step in which a block stopped being retained.
-	held                map[string][]wire.BlockKey
-	wentBack, flickered bool
-	changed             bool
-	seen                struct{ shelved, fenced, deleted, purges, erased, recalled, spoilt, points, restores, gaps, shed, returned, patched, offs int }
+	landed   map[string]int  // The step in which each object did.
+	doomed   map[string]bool // Some delete has been sent for it.
+	spoilt   map[string]bool
+	verified map[string]bool       // It has been read back whole, and was sound.
+	died     map[wire.BlockKey]int // The last step in which a block stopped being retained.
+	held     map[string][]wire.BlockKey
+	wentBack bool
+	flickers int
+	changed  bool
+	seen     struct{ shelved, fenced, deleted, purges, erased, recalled, spoilt, points, restores, gaps, shed, returned, patched, offs int }
 }
 
 func (w *vaultWorld) last() *site { return w.sites[len(w.sites)-1] }
@@ -154,6 +155,7 @@ func (w *site) retained() []wire.BlockKey {
 
 func (w *site) QueryVault(_ context.Context, q *wire.VaultQuery) (*wire.VaultPage, error) {
 	q = q.CloneVT()
+	w.beforeQuery(q)
 	return call(w.scheduler, func() (*wire.VaultPage, error) { return w.query(q), nil })
 }
 
@@ -333,7 +335,7 @@ func (w *site) recall(key wire.BlockKey) {
 		w.must(err)
 		return reply.Folders[0].Usage
 	}
-	reign, before, purgesAtStore := w.reign, w.locate(key), uint64(0)
+	reign, before, purgesAtStore, flickers, wasAway := w.reign, w.locate(key), uint64(0), w.flickers, w.away
 	block, err := w.config().Recall(w.ctx, &wire.RecallRequest{Key: key.Append(nil), Purpose: wire.RecallRequest_Purpose(w.random.IntN(2))}, func(block pack.Block) {
 		if w.stormy && w.oneIn(3) {
 			w.sleep(1500)
@@ -352,7 +354,7 @@ func (w *site) recall(key wire.BlockKey) {
 		w.breaks("a recall has put a purged block back on a server, and no collection is due")
 	case err == nil:
 		w.seen.recalled++
-	case errors.Is(err, keeper.ErrNoCopy) && w.content[key][0] == 'o' && len(before.Objects) > 0 && now.Retained && len(w.spoilt) == 0 && !w.wentBack && !w.flickered:
+	case errors.Is(err, keeper.ErrNoCopy) && w.content[key][0] == 'o' && len(before.Objects) > 0 && now.Retained && len(w.spoilt) == 0 && !w.wentBack && !wasAway && flickers == w.flickers:
 		w.breaks("a block that the vault has was taken for lost")
 	}
 }
@@ -440,7 +442,7 @@ func (w *vaultWorld) storm() {
 		case w.oneIn(4000):
 			w.days += 4
 		case w.away && w.oneIn(100), w.oneIn(5000):
-			w.away, w.flickered = !w.away, true
+			w.away, w.flickers = !w.away, w.flickers+1
 		case w.oneIn(150):
 			w.checkSomePoint()
 		case w.spoils && w.oneIn(800):
@@ -476,14 +478,15 @@ func (w *site) begin() {
 	w.spawn("collector", w.shed)
 }
 
+func (w *site) some() (key wire.BlockKey) {
+	if retained := w.retained(); len(retained) > 0 {
+		key = retained[w.random.IntN(len(retained))]
+	}
+	return key
+}
+
 // live is one step of a cluster's life.
 func (w *site) live() {
-	some := func() (key wire.BlockKey) {
-		if retained := w.retained(); len(retained) > 0 {
-			key = retained[w.random.IntN(len(retained))]
-		}
-		return key
-	}
 	switch i := w.random.IntN(len(w.files)); {
 	case w.oneIn(60):
 		w.save(w.files[i])
@@ -496,10 +499,10 @@ func (w *site) live() {
 	case w.oneIn(1000):
 		w.spawn("reader", w.tryOff)
 	case w.oneIn(100):
-		key := some()
+		key := w.some()
 		w.spawn("reader", func() { w.recall(key) })
 	case w.oneIn(2000):
-		w.lost[some()] = true
+		w.lost[w.some()] = true
 	case w.oneIn(1300):
 		w.kill(func(owner string) bool { return owner == fmt.Sprint("keeper", w.owner, i%(1+w.rivals)) })
 		w.keep(i % (1 + w.rivals))
