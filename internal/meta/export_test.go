@@ -1,10 +1,13 @@
 package meta
 
 import (
+	"bytes"
 	"context"
+	"slices"
 
 	"vouch/internal/meta/folder"
 	"vouch/internal/meta/kv"
+	"vouch/internal/meta/pages"
 	"vouch/internal/wire"
 )
 
@@ -30,4 +33,20 @@ func (s *Server) DamageAfterForgetting(ctx context.Context, shard uint32) (folde
 		folders = append(folders, b.Folder)
 	}
 	return folders, err
+}
+
+// Exported returns a group's keys and values, as a backup would get them.
+func (s *Server) Exported(ctx context.Context, group uint32) (entries []pages.Entry, _ error) {
+	err := s.host.Export(ctx, group, func(_ context.Context, _ []byte, next func() (*wire.RaftSnapshotChunk, error)) error {
+		for {
+			chunk, err := next()
+			for i, key := range chunk.GetKeys() {
+				entries = append(entries, pages.Entry{Key: bytes.Clone(key), Value: bytes.Clone(chunk.Values[i])})
+			}
+			if err != nil || chunk.Last {
+				return err
+			}
+		}
+	})
+	return slices.Collect(pages.Join(slices.Values(entries))), err
 }

@@ -175,9 +175,13 @@ func TestWhatEveryServerLosesComesBackFromTheVault(t *testing.T) {
 		require.InDelta(t, 5<<20+50_000, b.status().Bytes, 10_000)
 
 		v := open(t, b.key)
-		listed, err := v.Bucket.List(t.Context(), "blocks", "", 100)
-		require.NoError(t, err)
-		require.NotEmpty(t, listed)
+		var listed []bucket.Object
+		for _, dir := range []string{"blocks", "meta", "points", "owners"} {
+			some, err := v.Bucket.List(t.Context(), dir, "", 1000)
+			require.NoError(t, err)
+			require.NotEmpty(t, some)
+			listed = append(listed, some...)
+		}
 		for _, o := range listed {
 			raw, err := v.Bucket.Get(t.Context(), o.Name, 0, o.Size)
 			require.NoError(t, err)

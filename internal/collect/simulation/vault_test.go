@@ -563,14 +563,14 @@ func (w *site) calm() {
 	}
 }
 
-func simulateVault(t *testing.T, seed uint64) *vaultWorld {
+func simulateVault(t *testing.T, seed uint64) {
 	w := &vaultWorld{
 		scheduler: newScheduler(seed), t: t, ctx: t.Context(), key: vault.NewKey(bucket.Address{Place: "/"}), bucket: buckettest.NewMemory(),
 		states:  map[[2]uint64]shardCopy{},
 		content: map[wire.BlockKey][]byte{}, lost: map[wire.BlockKey]bool{}, held: map[string][]wire.BlockKey{},
 		landed: map[string]int{}, doomed: map[string]bool{}, spoilt: map[string]bool{}, verified: map[string]bool{}, died: map[wire.BlockKey]int{},
 	}
-	t.Cleanup(func() { w.kill(func(string) bool { return true }) })
+	defer w.kill(func(string) bool { return true }) // A cleanup would keep each world until the last seed has ended.
 	first := w.newSite(0, shardCopy{keys: kv.NewMemory(), heads: map[uint64]*wire.Revision{}, had: map[uint64][]wire.BlockKey{}, purged: map[wire.BlockKey]int{}, sources: map[uint64][]wire.BlockKey{}}, kv.NewMemory())
 	w.sites, w.vault = []*site{first}, first.config().Vault
 	w.vault.Bucket = w.bucket
@@ -592,7 +592,6 @@ func simulateVault(t *testing.T, seed uint64) *vaultWorld {
 	w.last().calm()
 	require.Positive(t, w.seen.shelved)
 	t.Logf("%d steps: %+v", w.step, w.seen)
-	return w
 }
 
 func TestTheVaultKeepsEveryRetainedBlockAndNoPurgedOne(t *testing.T) {

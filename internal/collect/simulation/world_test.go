@@ -187,6 +187,7 @@ func newWorld(t *testing.T, seed uint64) *world {
 		for _, s := range w.servers {
 			require.NoError(t, s.store.Close())
 		}
+		*w = world{} // This function is kept until the last seed has ended.
 	})
 	return w
 }

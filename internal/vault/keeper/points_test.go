@@ -223,3 +223,28 @@ func TestNoFlippedByteOfANoteStopsAKeeper(t *testing.T) {
 		require.Equal(t, 1, r.filesAt(r.now), at)
 	}
 }
+
+func TestAnOldClusterThatRunsOnForThirtyDaysTakesNothingFromTheNew(t *testing.T) {
+	old := newRig(t)
+	saved := old.save(30)
+	old.settle()
+	restored := &rig{t: t, now: old.now, bucket: old.bucket, content: old.content, lost: map[wire.Hash]bool{}, files: 1000}
+	restored.shard, restored.Config = newShard(t, func() time.Time { return restored.now }), old.Config
+	restored.Shards, restored.Blocks = restored, restored
+	restored.restore(old.now)
+	restored.setLocalFor(time.Second)
+	require.Equal(t, len(saved), restored.shed())
+	for i := range saved {
+		old.drop(saved[i : i+1])
+		old.save(1)
+		old.command(&wire.VaultCommand{Vault: old.Vault.ID(), AskPoints: &wire.VaultPoints{DropNs: math.MaxInt64}})
+		old.now = old.now.Add(day)
+		for range 20 {
+			_, _ = old.Step(t.Context()) // It is refused whenever it has work.
+		}
+		restored.work(day)
+		require.Empty(t, restored.unrecallable(saved))
+		require.Equal(t, len(saved), restored.filesAt(restored.now))
+	}
+	require.ErrorContains(t, old.check(t.Context()), "taken over")
+}
