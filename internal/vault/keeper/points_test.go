@@ -234,8 +234,8 @@ func TestAnOldClusterThatRunsOnForThirtyDaysTakesNothingFromTheNew(t *testing.T)
 	restored.restore(old.now)
 	restored.setLocalFor(time.Second)
 	require.Equal(t, len(saved), restored.shed())
-	for i := range saved {
-		old.drop(saved[i : i+1])
+	old.drop(saved)
+	for range 30 {
 		old.save(1)
 		old.command(&wire.VaultCommand{Vault: old.Vault.ID(), AskPoints: &wire.VaultPoints{DropNs: math.MaxInt64}})
 		old.now = old.now.Add(day)
