@@ -35,8 +35,9 @@ var (
 )
 
 const (
-	version = 1
-	tagSize = 16
+	version   = 1
+	tagSize   = 16
+	checkSize = 3
 )
 
 // Vault is safe for concurrent use.
@@ -71,9 +72,14 @@ func (v *Vault) Opens(salt []byte) bool {
 // ID outlasts rotations, and moving the objects elsewhere.
 func (v *Vault) ID() []byte { return derive(v.secrets[0].bytes, nil, "vault")[:wire.IDSize] }
 
-// NewSalt returns one for the newest secret.
+// NewSalt returns the newest secret's id, random bytes, and a check on both, which tells a damaged note from a wrong key.
 func (v *Vault) NewSalt() []byte {
-	return slices.Concat(v.secrets[len(v.secrets)-1].id, random(wire.SaltSize-idSize))
+	return withCheck(slices.Concat(v.secrets[len(v.secrets)-1].id, random(wire.SaltSize-idSize-checkSize)))
+}
+
+func withCheck(salt []byte) []byte {
+	sum := wire.Sum(salt)
+	return slices.Concat(salt, sum[:checkSize])
 }
 
 func (v *Vault) cipher(salt []byte, name string) (cipher.AEAD, error) {
@@ -133,14 +139,9 @@ func (v *Vault) Note(ctx context.Context, name string) ([]byte, error) {
 	}
 	salt, sealed := raw[1:headSize], raw[headSize:]
 	aead, err := v.cipher(salt, name)
-	if err != nil {
-		if slices.ContainsFunc(v.secrets, func(s secret) bool {
-			aead, _ := v.cipher(slices.Concat(s.id, salt[idSize:]), name) // The key has that one.
-			_, err := aead.Open(nil, nonce(0), sealed, nil)
-			return err == nil
-		}) {
-			err = damaged(name, "the id of its key is wrong")
-		}
+	if err != nil && !bytes.Equal(salt, withCheck(salt[:wire.SaltSize-checkSize])) {
+		return nil, damaged(name, "its salt is wrong")
+	} else if err != nil {
 		return nil, err
 	}
 	content, err := aead.Open(sealed[:0], nonce(0), sealed, nil)

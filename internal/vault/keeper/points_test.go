@@ -2,6 +2,7 @@ package keeper
 
 import (
 	"context"
+	"crypto/rand"
 	"math"
 	"sync/atomic"
 	"testing"
@@ -203,8 +204,8 @@ func TestARestoredShardKnowsWhatItsVaultHolds(t *testing.T) {
 	}
 }
 
-// A note begins with the id of its secret, so damage there looks like a wrong key, which is never healed.
-func TestNoFlippedByteOfANoteStopsAKeeper(t *testing.T) {
+// A note begins with the id of its secret, so damage there could pass for a wrong key, which is never healed.
+func TestNoDamageToANoteStopsAKeeper(t *testing.T) {
 	for at := range 1 + wire.SaltSize + 1 {
 		r := newRig(t)
 		r.save(1)
@@ -214,7 +215,9 @@ func TestNoFlippedByteOfANoteStopsAKeeper(t *testing.T) {
 			require.NoError(t, err)
 			for _, o := range listed {
 				raw := r.bucket.Bytes(o.Name)
-				raw[at] ^= 1
+				if raw[at] ^= 1; at == 1+wire.SaltSize { // All but the version is noise.
+					_, _ = rand.Read(raw[1:])
+				}
 				require.NoError(t, r.bucket.Put(t.Context(), o.Name, raw))
 			}
 		}
