@@ -17,12 +17,3 @@ func TestAnOldIndexAndJournalRaiseNoFalseAlarm(t *testing.T) {
 	}
 	known.Races(t, string(FalseAlarm), fault)
 }
-
-func TestALoneEditorMakesNoConflictCopyAfterALostState(t *testing.T) {
-	var fault error
-	for _, violation := range violationsOf(t, 54001280) {
-		require.Equal(t, FalseConflict, violation.Kind, violation)
-		fault = errors.New(string(violation.Kind))
-	}
-	known.Fails(t, string(FalseConflict), fault)
-}

@@ -18,7 +18,7 @@ func violationsOf(t *testing.T, seed uint64) (violations []Violation) {
 }
 
 func TestHealthyWorkMakesNoFalseConflict(t *testing.T) {
-	for _, seed := range []uint64{150000244, 150004546} {
+	for _, seed := range []uint64{150000244, 150004546, 54001280, 54100361, 54100365} {
 		require.Empty(t, violationsOf(t, seed))
 	}
 }

@@ -24,6 +24,7 @@ func (j *Judge) Arriving(e tree.File, stored *entry.Stored) Origin {
 	if e.Kind != wire.Kind_FILE {
 		return o
 	}
+	j.seen.ShowRevision(e.ID, entry.SumOf(stored.Content), e.Remote.GetDevice() == j.cfg.Device)
 	v := j.seen.Arriving(e.ID, entry.SumOf(stored.Content))
 	if v.Theirs == v.Content {
 		v.Theirs = sumOfRemote(e, v.Content)

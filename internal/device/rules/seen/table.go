@@ -72,6 +72,7 @@ type Table struct {
 	programs   map[Process]*Program
 	pruneAt    int
 	wentBack   int64                                // See GoBack. Zero is never.
+	lost       map[uint64]lostSave                  // By file.
 	searching  bool                                 // See searcher.
 	ownSaves   *simplelru.LRU[uint64, Version]      // By file.
 	ways       *simplelru.LRU[uint64, []Way]        // By the path that they lead to.
@@ -94,7 +95,7 @@ func NewTable(describe func(Process) (ProcessInfo, bool), now func() int64, log 
 	copiers, _ := simplelru.NewLRU[uint64, []reading](maxReadPaths, nil)
 	savers, _ := simplelru.NewLRU[Sum, saver](maxOwnSaves, nil)
 	t := &Table{
-		describe: describe, now: now, log: log, programs: map[Process]*Program{},
+		describe: describe, now: now, log: log, programs: map[Process]*Program{}, lost: map[uint64]lostSave{},
 		ownSaves: ownSaves, ways: ways, misses: misses, readings: readings, copiers: copiers, savers: savers, missedLeft: map[uint64]origin{},
 		unlogged: map[uint64]bool{},
 	}

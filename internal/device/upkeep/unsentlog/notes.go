@@ -66,11 +66,12 @@ func (k *Keeper) Changed(change tree.Change) {
 
 // Recall opens the notes in a home, which may be nil, before recovery changes any entry. What the index never heard of is lost:
 // a rebuild finds out what became of it, and otherwise the whole state has gone back, and its bytes with it.
-// It reports whether that happened since the machine started, and so under running programs.
-func (k *Keeper) Recall(home disk.FS, key Key, boot uint64) (wentBack bool) {
+// It reports whether that happened since the machine started, and so under running programs, and the ids of the ops that were lost.
+func (k *Keeper) Recall(home disk.FS, key Key, boot uint64) (wentBack bool, lostOps map[tree.Key][]byte) {
 	if home == nil {
-		return false
+		return false, nil
 	}
+	lostOps = map[tree.Key][]byte{}
 	unsent, run, notes := OpenUnsent(home, key, boot)
 	known, lost := tree.DecodeCount(k.Index.Get(k.Noted.Key())), map[string][]Op{}
 	k.notes, k.lastNote = unsent, max(known, run.Serial)
@@ -85,7 +86,9 @@ func (k *Keeper) Recall(home disk.FS, key Key, boot uint64) (wentBack bool) {
 			k.notes.Add(note)
 		} else if note.Serial > known && (!note.OnlyHeld || !k.Core.InDoubt()) { // A rebuild finds drafts by their journal.
 			note.Unsure = !run.Stopped && run.Boot != boot
-			lost[note.FolderName] = append(lost[note.FolderName], note.Op)
+			if lost[note.FolderName] = append(lost[note.FolderName], note.Op); e.Entry != nil {
+				lostOps[e.Key] = note.ID
+			}
 		}
 	}
 	for name, ops := range lost {
@@ -102,7 +105,7 @@ func (k *Keeper) Recall(home disk.FS, key Key, boot uint64) (wentBack bool) {
 	if k.notes.Write(k.lastNote); k.lastNote > known { // Or the next start would seem to have gone back too.
 		k.Index.Put(k.Noted.Key(), tree.EncodeCount(k.lastNote))
 	}
-	return run.Serial > known && run.Boot == boot
+	return run.Serial > known && run.Boot == boot, lostOps
 }
 
 // Close runs once the core has stopped.
