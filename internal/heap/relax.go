@@ -23,6 +23,7 @@ const (
 // of times a second under load, and during its start. This gives it room for as long as
 // that lasts, then returns the memory.
 func FitClient(ctx context.Context) {
+	runtime.MemProfileRate = 0                  // A client serves no profiles.
 	debug.SetGCPercent(percentFor(0, busyRoom)) // The start does not wait for a goroutine.
 	go relaxWhenBusy(ctx)
 	go TrimWhenQuiet(ctx)

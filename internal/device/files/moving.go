@@ -19,7 +19,9 @@ type moves = moving.Folder
 // forMoves is the core as a moving.Core.
 type forMoves struct{ view }
 
-func (c *Core) moves() moving.Moves {
+func (c *Core) moves() *moving.Moves { return &c.allMoves }
+
+func (c *Core) newMoves() moving.Moves {
 	return moving.Moves{
 		Core: forMoves{view{c}}, Index: c.index, Ring: c.intent.Reads(), Device: c.cfg.Device, Tick: c.intent.Tick, IsOpenToOthers: c.intent.IsOpenToOthers,
 		Tables: moving.Tables{Waiting: tree.Table(movingTable), Idle: tree.Table(movedTable), Copies: tree.Table(copiedTable), Refused: tree.Table(refusedTable)},

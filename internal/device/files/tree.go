@@ -5,7 +5,6 @@ import (
 	"syscall"
 
 	"vouch/internal/device/files/names"
-	"vouch/internal/device/rules/plan"
 	"vouch/internal/device/tree"
 	"vouch/internal/wire"
 )
@@ -28,7 +27,7 @@ func spotOf(f *folder, place *wire.Place) spot {
 type ties = names.Ties
 
 func (c *Core) names() names.Table {
-	return names.Table{Core: view{c}, Index: c.index, Rows: tree.Table(nameTable)}
+	return names.Table{Core: view{c}, Index: c.index, Rows: tree.Table(nameTable), Absence: &c.absence}
 }
 
 func (c *Core) oddName(e *file) string { return c.names().Oddity(e.view()) }
@@ -56,20 +55,18 @@ func (c *Core) relist(e *file) {
 		if c.oddName(e) != "" {
 			c.index.Put(oddNameTable.in(e.folder, e.id), present)
 		}
-		c.index.Put(c.names().Key(e.shared(), e.Place), present)
+		c.names().Add(e.shared(), e.Place)
 		c.raiseHeights(e)
 	}
 }
 
 // at returns the entry that has a place locally, or nil.
 func (c *Core) at(f *folder, place *wire.Place) *file {
-	prefix := nameTable.in(f, place.Directory, plan.CookieOf(string(place.Name)))
-	for k := range c.index.From(prefix, prefix) {
-		if e := c.get(key{f, lastPart(k)}); e.listed.EqualVT(place) {
-			return e
-		}
+	var e *file
+	if !c.names().Find(f.shared(), place, func(id uint64) bool { e = c.get(key{f, id}); return e.listed.EqualVT(place) }) {
+		return nil
 	}
-	return nil
+	return e
 }
 
 func (c *Core) children(directory key) []*file {

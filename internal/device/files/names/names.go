@@ -18,6 +18,39 @@ type Table struct {
 	Core  tree.Tree
 	Index *index.Index
 	Rows  tree.Table
+	// Absence lasts from one Table to the next.
+	Absence *Absence
+}
+
+// Absence is the last ignore file that was found to be missing. Each new file asks for that a dozen times.
+type Absence struct {
+	folder    *tree.Folder
+	directory uint64
+}
+
+// Add is the only way for a row to come.
+func (t Table) Add(e tree.Key, place *wire.Place) {
+	if t.Index.Put(t.Key(e, place), tree.Present); string(place.Name) == ignore.FileName {
+		*t.Absence = Absence{}
+	}
+}
+
+// Find asks about each entry that may have a place, until one does.
+func (t Table) Find(f *tree.Folder, place *wire.Place, hasIt func(id uint64) bool) bool {
+	isRules, absence := string(place.Name) == ignore.FileName, Absence{f, place.Directory}
+	if isRules && *t.Absence == absence {
+		return false
+	}
+	prefix := t.Rows.In(f, place.Directory, plan.CookieOf(string(place.Name)))
+	for row := range t.Index.From(prefix, prefix) {
+		if hasIt(tree.LastPart(row)) {
+			return true
+		}
+	}
+	if isRules {
+		*t.Absence = absence
+	}
+	return false
 }
 
 // Key returns the row of an entry at a place.

@@ -1,7 +1,6 @@
 package names
 
 import (
-	"bytes"
 	"slices"
 
 	"vouch/internal/device/tree"
@@ -19,8 +18,13 @@ func (t Table) PathWithin(f *tree.Folder, place *wire.Place) string {
 		}
 		place = directory.Whereabouts()
 	}
-	slices.Reverse(names)
-	return string(bytes.Join(names, []byte("/")))
+	path := make([]byte, 0, 256)
+	for i, name := range slices.Backward(names) {
+		if path = append(path, name...); i > 0 {
+			path = append(path, '/')
+		}
+	}
+	return string(path)
 }
 
 // EachBeneath visits an entry and all that is under it, a chunk to each

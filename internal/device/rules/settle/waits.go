@@ -33,6 +33,16 @@ func (w Wait) made() time.Time {
 // Waits has those of the files that a K names.
 type Waits[K comparable] map[K]Wait
 
+// Set returns when the wait ends. A crowd of deletions or unpacked files shares fewer wake-ups: each passes over them all, and its commit syncs the index.
+func (ws Waits[K]) Set(k K, w Wait) time.Time {
+	const crowd, crowdGrain = 256, 2 * timings.ShortStep
+	if len(ws) >= crowd && w.Change != nil && (w.Change.Step == Clear || w.unpacks()) {
+		w.Until = roundUp(w.Until, 0, crowdGrain)
+	}
+	ws[k] = w
+	return w.Until
+}
+
 // Due returns those that have run out.
 func (ws Waits[K]) Due(now time.Time) Waits[K] {
 	due := Waits[K]{}

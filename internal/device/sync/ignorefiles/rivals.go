@@ -62,6 +62,9 @@ func (b *Book) rivalsOf(r *rulesFile) (draft *content.Draft, copies []*wire.Plac
 			state = fmt.Sprint(e.Draft.Id, changes)
 		}
 	}
+	if len(r.rivals.copies) == 0 {
+		return draft, nil, state
+	}
 	for _, id := range slices.Sorted(maps.Keys(r.rivals.copies)) {
 		if e := b.core.Get(f.Key(id)); e.Exists() && !e.IsComing() {
 			copies, state = append(copies, e.Place), state+string(e.Saved.GetContent().GetHashes())

@@ -42,6 +42,7 @@ type Keeper struct {
 
 	notes    *Unsent // Nil if there is nowhere to keep them.
 	lastNote uint64
+	fresh    []*Note // Of the current transaction.
 }
 
 // List brings the list up to date. If the disk refuses, the next call tries again. Calls do not overlap, and the core is not locked.

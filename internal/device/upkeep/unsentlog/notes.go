@@ -9,14 +9,21 @@ import (
 
 // A state that goes back takes its own record of unsent work with it. So that work is also noted outside it.
 
+func isUnqueued(e tree.File) bool {
+	return e.Unsent != nil || e.AttributesUnsent || e.Vacated() || e.Draft.GetHeld() != ""
+}
+
+func (k *Keeper) mayDiffer(e tree.File) bool {
+	return !e.IsRoot() && !e.Ignored && (isUnqueued(e) || k.Core.IsQueued(e.Key)) && (e.Place != nil || e.Alive())
+}
+
 // noteOf describes an entry as the servers have yet to hear of it.
 func (k *Keeper) noteOf(e tree.File) *Note {
 	note := &Note{Op: Op{Folder: e.Folder.Id, Kind: e.Kind}, FolderName: e.Folder.Name, File: e.ID}
-	held := e.Draft.GetHeld() != ""
-	unqueued := e.Unsent != nil || e.AttributesUnsent || e.Vacated() || held
-	if e.IsRoot() || e.Ignored || !unqueued && !k.Core.IsQueued(e.Key) || e.Place == nil && !e.Alive() {
+	if !k.mayDiffer(e) {
 		return note
 	}
+	held := e.Draft.GetHeld() != ""
 	place, saved := e.Place, e.Saved.GetContent()
 	// A file also differs from the servers' by what colleagues did, which it waits for behind any change of its own.
 	isNewer := (e.Unsent != nil || k.Core.HasOp(e.Key, tree.Op.SavesContent)) && !entry.SameContent(saved, e.Remote.GetContent())
@@ -34,7 +41,7 @@ func (k *Keeper) noteOf(e tree.File) *Note {
 	default:
 		return note
 	}
-	if note.ID = make([]byte, wire.IDSize); !unqueued {
+	if note.ID = make([]byte, wire.IDSize); !isUnqueued(e) {
 		copy(note.ID, k.Core.LastOp(e.Key).Op.Id)
 	}
 	key := entry.KeyOf(saved)
@@ -46,20 +53,32 @@ func (k *Keeper) noteOf(e tree.File) *Note {
 
 // Changed runs as an entry is recorded.
 func (k *Keeper) Changed(change tree.Change) {
-	if k.notes == nil {
+	e := change.After
+	if k.notes == nil || !k.mayDiffer(e) && !k.notes.Has(e.Folder.Id, e.ID) {
 		return
 	}
-	note := k.noteOf(change.After)
-	if note.Serial = max(k.lastNote+1, uint64(k.Clock().UnixNano())); !k.notes.Add(note) {
+	note := k.noteOf(e)
+	if note.Serial = max(k.lastNote+1, uint64(k.Clock().UnixNano())); k.notes.Add(note) {
+		k.lastNote, k.fresh = note.Serial, append(k.fresh, note)
+	}
+}
+
+// EndTransaction has its notes written together, once the index has it.
+func (k *Keeper) EndTransaction() {
+	fresh, last := k.fresh, k.lastNote
+	if k.fresh = nil; fresh == nil {
 		return
 	}
-	k.lastNote = note.Serial
-	k.Index.Put(k.Noted.Key(), tree.EncodeCount(note.Serial))
+	k.Index.Put(k.Noted.Key(), tree.EncodeCount(last))
 	k.Core.Afterwards(func() {
 		if k.Index.Flush() {
-			k.notes.Write(note.Serial)
-		} else if note.Kind != wire.Kind_FILE || note.Verb != wire.Op_CREATE && note.Verb != wire.Op_WRITE || note.Sum == 0 { // The store's journal has a save.
-			k.notes.WriteUnrecorded(note)
+			k.notes.Write(last)
+			return
+		}
+		for _, note := range fresh {
+			if note.Kind != wire.Kind_FILE || note.Verb != wire.Op_CREATE && note.Verb != wire.Op_WRITE || note.Sum == 0 { // The store's journal has a save.
+				k.notes.WriteUnrecorded(note)
+			}
 		}
 	})
 }

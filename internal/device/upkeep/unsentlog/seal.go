@@ -5,6 +5,7 @@ import (
 	"crypto/cipher"
 	"encoding/json"
 	"fmt"
+	"slices"
 )
 
 // Notes lie outside the state, which may be the only encrypted place. So what they tell of a file is sealed with a key that ends with the state.
@@ -30,13 +31,14 @@ func (n *Note) setNames(to names) {
 	n.FolderName, n.Path, n.From, n.Hashes, n.Target = to.FolderName, to.Path, to.From, to.Hashes, to.Target
 }
 
-func (n *Note) sealed(box cipher.AEAD) *Note {
+// appendSealed adds the note's line, which has its names only sealed.
+func (n *Note) appendSealed(data []byte, box cipher.AEAD) []byte {
 	closed := *n
 	if closed.setNames(names{}); n.Sum != 0 {
-		plain, _ := json.Marshal(n.names()) // It has no way to fail.
-		closed.Sealed = box.Seal(nil, nil, plain, nil)
+		data = slices.Grow(data, 512)
+		closed.Sealed = box.Seal(nil, nil, n.names().appendJSON(data[len(data):]), nil)
 	}
-	return &closed
+	return closed.appendJSON(data)
 }
 
 // unseal leaves a note of the last release as it is. One that another key sealed still tells that something was lost.

@@ -56,8 +56,8 @@ type Unsent struct {
 	log     disk.File // Nil until the first write, and after one that failed.
 	size    int64
 	lines   int
-	encoded map[*Note][]byte // Those lines, since the next file has all the live notes again.
-	rest    int              // How many notes are still to go by after a failure, since the next try writes them all.
+	buffer  []byte
+	rest    int // How many notes are still to go by after a failure, since the next try writes them all.
 }
 
 // OpenUnsent returns the last run and the notes that it left, oldest first. None is live until it is added again.
@@ -80,22 +80,24 @@ func OpenUnsent(home disk.FS, key Key, boot uint64) (_ *Unsent, run Run, _ []*No
 	return &Unsent{home: home, box: box, live: map[fileID]*Note{}, run: Run{Boot: boot}}, run, last.all()
 }
 
-func (u *Unsent) encode(notes []*Note) (data []byte) {
-	known := u.encoded
-	if u.lines == 0 {
-		u.encoded = map[*Note][]byte{}
-	}
+// encode returns lines that last until the next call.
+func (u *Unsent) encode(notes []*Note) []byte {
+	const keptBytes = 64 << 10
+	data := u.buffer[:0]
 	for _, note := range notes {
-		line := known[note]
-		if line == nil {
-			line, _ = json.Marshal(note.sealed(u.box)) // It has no way to fail.
-		}
-		if !note.Unrecorded {
-			u.encoded[note] = line
-		}
-		data = append(append(data, line...), '\n')
+		data = append(note.appendSealed(data, u.box), '\n')
+	}
+	if cap(data) <= keptBytes {
+		u.buffer = data
 	}
 	return data
+}
+
+// Has reports whether a file has a live note.
+func (u *Unsent) Has(folder, file uint64) bool {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	return u.live[fileID{folder, file}] != nil
 }
 
 func (u *Unsent) all() []*Note {
