@@ -59,6 +59,7 @@ func (c *Core) changeOp(o *op, change func()) {
 		o.Op.Sum = o.Op.Checksum()
 	}
 	c.storeOp(o)
+	o.folder.queue.Changed(o)
 }
 
 func (c *Core) noteFlip(path string) {

@@ -55,7 +55,7 @@ func TestAnOpTakesItsTurnUnlessItCouldDependOnALaterOne(t *testing.T) {
 		"what was in it moves out":   {removal, []Placed{{queued(wire.Op_MOVE, file, in(1, "a"), in(directory, "a")), later}}, 0},
 		"what is beside it is saved": {removal, []Placed{{queued(wire.Op_WRITE, file, in(1, "a"), nil), later}}, turn},
 	} {
-		got, fits := Position(c.queue, turn, c.op, func(p Placed) Placed { return p })
+		got, fits := Position(c.queue, new(Ties), turn, c.op, func(p Placed) Placed { return p })
 		if require.Equal(t, c.want != 0, fits, name); fits {
 			require.Equal(t, c.want, got, name)
 		}

@@ -7,12 +7,7 @@
 // The last whole revision is kept until they are, so that going offline takes no file away.
 package order
 
-import (
-	"slices"
-
-	"vouch/internal/device/rules/entry"
-	"vouch/internal/wire"
-)
+import "slices"
 
 // opsInTurn is how many positions a turn has: one change can make several ops, as for a file with hard links.
 const opsInTurn = 1 << 8
@@ -46,46 +41,10 @@ func (w *Waiting) Release(turn uint64) {
 // Blocks reports whether the op at a position must wait for a change that was made no later.
 func (w *Waiting) Blocks(position uint64) bool { return len(w.turns) > 0 && w.turns[0] <= position }
 
+// IsEmpty reports that no turn is kept.
+func (w *Waiting) IsEmpty() bool { return len(w.turns) == 0 }
+
 // Follows reports whether a change that was made after a turn waits too.
 func (w *Waiting) Follows(turn uint64) bool {
 	return len(w.turns) > 0 && w.turns[len(w.turns)-1] > turn
-}
-
-// Placed is a queued op.
-type Placed struct {
-	*entry.Queued
-	Position uint64
-}
-
-// Position returns where in a queue an op goes whose change kept a turn. It reports false if the op
-// must go last instead, since it could depend on one that was queued meanwhile.
-func Position[Op any](queue []Op, turn uint64, op *entry.Queued, describe func(Op) Placed) (uint64, bool) {
-	next := After(turn)
-	for _, queued := range slices.Backward(queue) {
-		switch other := describe(queued); {
-		case other.Position < turn:
-			return turn, true
-		case other.Position < next:
-			return other.Position + 1, other.Position+1 < next
-		case dependsOn(op, other.Queued):
-			return 0, false
-		}
-	}
-	return turn, true
-}
-
-// goesByName is false of a write, which goes wherever its parent is. It may bear a name that its file has lost.
-func goesByName(op *entry.Queued) bool { return op.Op.Verb != wire.Op_WRITE }
-
-func dependsOn(op, other *entry.Queued) bool {
-	isIn := func(place *wire.Place) bool { return place != nil && place.Directory == op.Entry }
-	switch {
-	case op.Entry == other.Entry:
-		return true
-	case goesByName(op) && goesByName(other) && (op.Op.Place.EqualVT(other.From) || op.Op.Place.EqualVT(other.Op.Place)):
-		return true
-	case other.Op.Verb == wire.Op_CREATE && op.Op.Place.Directory == other.Entry:
-		return true
-	}
-	return op.Op.Verb == wire.Op_DELETE && (isIn(other.Op.Place) || isIn(other.From))
 }

@@ -7,6 +7,7 @@ package outbox
 import (
 	"context"
 	"slices"
+	"sort"
 
 	"vouch/internal/device/rules/deferral"
 	"vouch/internal/device/rules/entry"
@@ -84,6 +85,7 @@ type Queue[O Op] struct {
 	large []O          // Those that are sure to need an upload, oldest first.
 	// Waiting is the changes that are yet to be ops. No later op leaves before them.
 	Waiting order.Waiting
+	ties    order.Ties
 	// Behind says that the folder may have rules which the device has yet to hear of. Nothing leaves while a new file is among the next ops.
 	Behind bool
 }
@@ -119,18 +121,26 @@ func (q *Queue[O]) Push(o O) {
 	}
 	p.weight = WeightOf(p.Op)
 	q.weight += p.weight
-	i := len(q.Ops)
-	for i > 0 && q.Ops[i-1].pending().Position > o.pending().Position {
-		i--
+	q.Ops = slices.Insert(q.Ops, sort.Search(len(q.Ops), func(i int) bool { return q.Ops[i].pending().Position > p.Position }), o)
+	q.Changed(o)
+}
+
+// Changed must follow each change of an op's entry, verb or places.
+func (q *Queue[O]) Changed(o O) {
+	if q.Waiting.IsEmpty() {
+		q.ties = order.Ties{}
 	}
-	q.Ops = slices.Insert(q.Ops, i, o)
+	q.ties.Note(placed(o))
+}
+
+func placed[O Op](o O) order.Placed {
+	return order.Placed{Queued: o.pending().Queued, Position: o.pending().Position}
 }
 
 // PositionIn returns the position for an op whose change kept a turn, or reports that it must go last.
 func (q *Queue[O]) PositionIn(turn uint64, op *entry.Queued) (uint64, bool) {
-	return order.Position(q.Ops, turn, op, func(o O) order.Placed {
-		return order.Placed{Queued: o.pending().Queued, Position: o.pending().Position}
-	})
+	q.ties.Trim(len(q.Ops))
+	return order.Position(q.Ops, &q.ties, turn, op, placed)
 }
 
 // Front returns the ops that may have been sent.
@@ -154,7 +164,7 @@ func (q *Queue[O]) Compact(first int) {
 	copy(q.Ops[gone:], kept)
 	clear(q.Ops[:gone])
 	if q.Ops = q.Ops[gone:]; len(q.Ops) == 0 {
-		q.Ops = nil
+		q.Ops, q.ties = nil, order.Ties{}
 	}
 }
 
