@@ -323,11 +323,21 @@ At `86c7a4e4`, 31,251 faults from seed 54,000,001 poisoned nothing, and broke pr
 | Seed | Report | Cause |
 |---|---|---|
 | 54000212, 54000964 | A good save was lost: once discarded as held, and once quarantined with a lost index | A write failed before it changed a byte, and the held file was discarded. The discard outran the check that it equalled its last save, so a later copy of the good file was held. The fault is older than the intake. **Fixed** |
-| 54000561, every time | `wait` returned without a killed run's last file, after a failing disk. It arrived within 2 s, marked | Open |
-| 54001280, every time | Three needless conflict copies of an editor's saves, after the state directory was restored. No run is in that round | Open, and not traced |
+| 54000561, every time | `wait` returned without a killed run's last file, after a failing disk. It arrived within 2 s, marked | A draft keeps its turn in the queue while its program is awaited, and a restart did not count those turns. So **a later marker passed the save,** and so did `wait`. **Fixed** |
+| 54001280, every time | Three needless conflict copies of an editor's saves, after the state directory was restored. No run is in that round | Below. **Fixed** |
 
 With that fix, 30,533 faults from seed 54,100,001 poisoned, lost and quarantined nothing. Seeds 54100361, 54100365 and 54101311 made five more such conflict copies, each after a restore.
-Earlier campaigns had none, so that fault may be new.
+We had feared a fault of the intake's. It has no part in any of them: two come of [the rule for a state that goes back](bugs/an-old-disk-offered-a-conflict-copy.md), and one of remembering only a file's last save.
+
+| Seed | Cause | Cure |
+|---|---|---|
+| 54100361 | An editor read the file after the restore. That equalled its record, so the record kept its old date. Its child's patch then made it "know another state" | A program that is found to know what the file holds is up to date from then on |
+| 54001280 | An editor knew a save that went with the state, unsent. It was held stale on that save's own parent, and each later job worked for its reader | The notes name the lost op. Whoever knows it is not stale on a revision of the servers', unless that is a colleague's |
+| 54100365 | The lost save had displaced the record of the last one sent, which came back as a colleague's | While a file has a lost save, this device's revisions count as built on what that was |
+| 54101311 | It did not show again, in 5 tries before these cures and 6 after | |
+
+We weighed ending the rule once the device has caught up, as a rebuild does. It is simpler, but needs the servers' heads at each start, and lets an editor replace its device's saves unread.
+The lost op is known only until the next restart, and only if it had been queued. Otherwise the cost is one conflict copy, as before.
 
 ## Limits
 

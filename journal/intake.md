@@ -42,6 +42,24 @@ The default seeds of the differential test missed two faults, which 1,600 more f
 The test leaves out three things. It ends a pipeline's producer only while a file is open, since between two files the outcome races a poll on either path. After a kill it compares neither modes nor the wording of "the device stopped".
 One difference is known: whether an empty file is a program's standard error is asked late.
 
+## Tried on real mounts
+
+A model that had written none of it tried to break it, as root and as an ordinary user, at a load of 200 to 900. **Nothing was lost, and no half file left.**
+
+| Tried, four times as each | Result |
+|---|---|
+| The client is killed in one program's run, or in three programs' | Every closed file is on the device. Each program's last is held, and the rest reach the colleague |
+| The client is told to stop, and started again | The same |
+| The program is killed | Its last file at most is held |
+| A colleague makes the same 400 names at once, with `O_EXCL` | Each file that either closed is on both devices |
+| A colleague renames the directory | Up to 25 creates get `ENOENT`, as on a disk. Every closed file arrives |
+| A colleague adds an ignore file there | All arrive |
+| `status`, `pause`, `scrub`, `resume` and `wait` in mid-run | All succeed, and all files arrive |
+| A colleague removes the directory | It was never still empty, so this showed nothing |
+
+Seven programs also made some 8,500 files with 44 kinds of odd call among them: reads, links, renames, mappings, locks, forks, threads, and names that are long, not UTF-8 or alike but for case.
+Every answer and both trees equalled a plain disk's. A small one stays, as `TestRunsWithOddCallsGoAsOnADiskWhileAColleagueWrites`. Not tried there: a full disk, a lost right, and a real power cut.
+
 ## Wrong guesses
 
 | Guess | What happened |

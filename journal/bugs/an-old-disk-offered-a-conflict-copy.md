@@ -10,7 +10,7 @@
   And the notes stayed ahead of a rebuilt index until the next save, so each later start seemed a rollback, and gave one person conflicts. The index now takes their serial.
 - **A second fault,** in 72 of those seeds: a stale save by rename was marked as replacing a colleague's unread, though its parent was its own program's last save. Such a save usually becomes a copy, where the mark has nobody to name. A stale save now carries none.
 - **Not explained:** the same seed's mark on a save "on top of" a doubtful one. That is the wording of a late mark, which lands on the newest revision and not on its parent, so the check would object to a right one too.
-- **Cost:** an editor whose own unsent save went with the disk gets a conflict copy at its next save, if the file goes back to another of this device's. So does one that replaces a local save unread, once.
+- **Cost:** an editor that replaces a local save unread gets a conflict copy, once. One whose own unsent save went with the disk [seldom does](../fault-campaign.md#with-the-intake-in-front).
 - **Left:** if `/dev/shm` is lost too, programs are stale only on colleagues' files and queued saves.
 - **Tests:** `TestAnEditorDoesNotContinueAnothersConflictCopyOnAnOldDisk`, `TestAnEditorFollowsItsOwnSaveThatAnOldDiskLacksWithNoMark`, and `TestRandomSavesOnOldDisksReplaceOnlyWhatTheirEditorsKnew`, which passed 8,000 seeds.
 - **Marked:** `TestAnEditorReplacesNoUnreadSaveThoughAnOldDiskAndAllThatProgramsKnewAreLost` shows what is left.
