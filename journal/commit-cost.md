@@ -124,9 +124,11 @@ These trials cut the burst to 3 s, and ran nine at a time on a fresh machine, wh
 | That floor, and a third of the least size | 1,071; 439; 427 | 12,873; 3,109; 2,014 |
 | That floor, and updates of 4 MiB at once | 16,618 with 568 late; 1,906; 370 | 72,037; 8,168; 1,676 |
 
-All three together is the one to try again, on the fleet: a lower target could bring the shard's cliff to this window.
+Three more rounds of the first, third and fifth, on a busy machine, showed no order. A lower target could also bring the shard's cliff to this window.
+
+The first seconds of a flood carry about half as many commits as the last. In one profile the gateways were then 93% busy, with page faults 8% and handshakes 2.5%, and the rest much as later. So most of that is the mix of folders.
 
 ### The few that are late
 
 `tenfold-gateways.toml`, with bursts of 7 and 5 s, had two and three late deliveries. The three were traced, and have one cause. A colleague deleted a file while this device's own save of it waited for its turn, so the device went on showing that save.
-The checker allows this if the save becomes the file's next revision. Here a third device brought the file back first. The device is right, since it may not hide unsent work, and the checker was left as it is.
+The checker allows this if the save becomes the file's next revision. Here a third device brought the file back first. No rule of admission reaches that, and it is [a known issue](bugs/a-touched-file-kept-its-content-past-a-marker.md#left) with a marked test.
