@@ -225,14 +225,16 @@ func (b *boot) SyncAll() error {
 	return b.doOrFail(Syncs, ".", b.settle, func() error { b.cache.strandAll(); return nil })
 }
 
-func (b *boot) Space() (disk.Space, error) {
-	return ask(b, 0, ".", func() (disk.Space, error) {
-		space, err := b.base.Space()
+// Space waits for no change of names, as on a real disk.
+func (b *boot) Space() (space disk.Space, err error) {
+	err = b.doOrFail(0, ".", func() (err error) {
+		space, err = b.base.Space()
 		if slices.ContainsFunc(b.failures, func(f *Failure) bool { return f.Err == syscall.ENOSPC && f.Skip == 0 }) {
 			space.Free = 0
 		}
-		return space, err
-	})
+		return err
+	}, func() error { return nil })
+	return space, err
 }
 
 func (b *boot) Path(name string) string { return b.base.Path(name) }

@@ -3,26 +3,38 @@
 // It goes missing when they all do. And its target says how far the index had got at the last round or
 // synced save, which exposes an index that was restored from a backup together with its witness. After
 // a dot it says the same of the journal of drafts. Under 60 bytes, it needs no block on ext4.
+//
+// A link can only be replaced, which takes a new inode and its directory's lock. So between two rounds,
+// saves overwrite a note beside it instead, which has the same text and its hash.
 package anchor
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
+	"os"
 	"strconv"
 	"strings"
-	"sync/atomic"
+	"sync"
 	"syscall"
+
+	"github.com/zeebo/xxh3"
 
 	"vouch/internal/device/store/index"
 	"vouch/internal/device/store/sectors"
 	"vouch/internal/disk"
-	"vouch/internal/gather"
 )
 
 // Name is the link's, in the state directory.
 const Name = "store/anchor"
+
+const (
+	noteName  = Name + ".ahead"
+	noteBytes = 128
+)
 
 const noTestimony index.Testimony = "-"
 
@@ -42,14 +54,18 @@ func (p Position) Order() uint64 {
 	return order
 }
 
-// Anchor is the link.
+// Reached tells how far the index and the journal are durable.
+type Reached func() (index.Testimony, uint64)
+
+// Anchor is the link, and the note.
 type Anchor struct {
 	Found Position // By Open.
 
-	disk      disk.FS
-	mayCreate atomic.Bool
-	moves     gather.Rounds // Guards position.
-	position  Position
+	disk        disk.FS
+	mu          sync.Mutex
+	position    Position
+	note        disk.File
+	mayHaveNote bool
 }
 
 // Open fails only if the disk cannot be read for now.
@@ -65,32 +81,91 @@ func Open(fsys disk.FS) (*Anchor, error) {
 	if err != nil && !errors.Is(err, sectors.ErrBad) {
 		return nil, err
 	}
-	return &Anchor{Found: found, disk: fsys, position: found}, nil
-}
-
-// Advance moves the link to what reached returns. It may fail: a start without one merely looks at every stored file.
-func (a *Anchor) Advance(mayCreate bool, reached func() (index.Testimony, uint64)) {
-	if mayCreate {
-		a.mayCreate.Store(true)
+	noted, hasNote, err := readNote(fsys)
+	if found != "" && noted.Order() > found.Order() {
+		found = noted
 	}
-	_ = a.moves.Do(func() error { return a.moveTo(reached()) })
+	return &Anchor{Found: found, disk: fsys, position: found, mayHaveNote: hasNote}, err
 }
 
-func (a *Anchor) moveTo(testimony index.Testimony, order uint64) error {
+func readNote(fsys disk.FS) (_ Position, exists bool, _ error) {
+	file, err := sectors.Open(fsys, noteName)
+	if disk.IsAbsence(err) {
+		return "", false, nil
+	} else if err != nil {
+		return "", true, err
+	}
+	defer file.Close()
+	data, err := io.ReadAll(io.NewSectionReader(file, 0, min(file.Size(), noteBytes)))
+	if text, _, _ := strings.Cut(string(data), " "); bytes.Equal(data, encodeNote(Position(text))) {
+		return Position(text), true, nil
+	}
+	return "", true, err
+}
+
+func encodeNote(p Position) []byte {
+	return fmt.Appendf(nil, "%-*s%016x", noteBytes-16, p, xxh3.HashString(string(p)))
+}
+
+func (a *Anchor) target(reached Reached) Position {
+	testimony, order := reached()
+	return Position(fmt.Sprintf("%s.%d", cmp.Or(testimony, a.position.Testimony(), noTestimony), max(order, a.position.Order())))
+}
+
+// Advance moves the link. It may fail: a start without one merely looks at every stored file.
+func (a *Anchor) Advance(mayCreate bool, reached Reached) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if target := a.target(reached); (target != a.position || a.mayHaveNote) && (a.position != "" || mayCreate) {
+		a.moveTo(target)
+	}
+}
+
+// Note is Advance for a save that waits.
+func (a *Anchor) Note(reached Reached) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	target := a.target(reached)
+	if a.position == "" || target.Order() == a.position.Order() {
+		return
+	}
+	if a.writeNote(target) == nil {
+		a.position = target
+	} else {
+		a.moveTo(target)
+	}
+}
+
+func (a *Anchor) writeNote(target Position) error {
+	if a.mayHaveNote = true; a.note == nil {
+		note, err := a.disk.OpenFile(noteName, os.O_WRONLY|os.O_CREATE, 0o600)
+		if err != nil {
+			return err
+		}
+		a.note = note
+	}
+	_, err := a.note.WriteAt(encodeNote(target), 0)
+	return err
+}
+
+func (a *Anchor) moveTo(target Position) {
 	const next = Name + ".new"
-	target := Position(fmt.Sprintf("%s.%d", cmp.Or(testimony, a.position.Testimony(), noTestimony), max(order, a.position.Order())))
-	if target == a.position || a.position == "" && !a.mayCreate.Load() {
-		return nil
-	}
 	err := a.disk.Symlink(string(target), next)
 	if errors.Is(err, fs.ErrExist) && a.disk.Remove(next) == nil {
 		err = a.disk.Symlink(string(target), next)
 	}
-	if err == nil {
-		err = a.disk.Rename(next, Name)
+	if a.closeNote(); err != nil || a.disk.Rename(next, Name) != nil {
+		return
 	}
-	if err == nil {
-		a.position = target
+	if a.position = target; a.mayHaveNote {
+		err = a.disk.Remove(noteName)
+		a.mayHaveNote = err != nil && !disk.IsAbsence(err)
 	}
-	return err
+}
+
+func (a *Anchor) closeNote() {
+	if a.note != nil {
+		_ = a.note.Close() // Nothing is buffered.
+		a.note = nil
+	}
 }

@@ -66,7 +66,11 @@ func (r *Rounds) finishRelinking() error {
 
 // AdvanceAnchor may make none while bodies are still to be linked back.
 func (r *Rounds) AdvanceAnchor(mayCreate bool) {
-	r.cfg.Anchor.Advance(mayCreate, func() (index.Testimony, uint64) { return r.cfg.Index.Testimony(), r.cfg.Store.Reached() })
+	r.cfg.Anchor.Advance(mayCreate, r.durablyReached)
+}
+
+func (r *Rounds) durablyReached() (index.Testimony, uint64) {
+	return r.cfg.Index.Testimony(), r.cfg.Store.Reached()
 }
 
 // What a lost store lacks is noted only in memory, and a repair that is cut short leaves a body
