@@ -1,7 +1,7 @@
 package gather
 
 import (
-	"errors"
+	"cmp"
 	"sync"
 )
 
@@ -55,14 +55,18 @@ func (r *Rounds) DoUnless(isDone func() bool, job func() error) error {
 	return own.err
 }
 
-// Together overlaps some waits, as for a disk.
-func Together(first func() error, others ...func() error) error {
-	errs := make([]error, 1+len(others))
-	var group sync.WaitGroup
-	for i, other := range others {
-		group.Go(func() { errs[1+i] = other() })
+// Together overlaps some waits, as for a disk, and returns the first of their errors. The caller does the first itself,
+// since on a crowded machine each change of goroutine can cost more than the wait.
+func Together(waits ...func() error) error {
+	if len(waits) == 0 {
+		return nil
 	}
-	errs[0] = first()
+	errs := make([]error, len(waits))
+	var group sync.WaitGroup
+	for i := 1; i < len(waits); i++ {
+		group.Go(func() { errs[i] = waits[i]() })
+	}
+	errs[0] = waits[0]()
 	group.Wait()
-	return errors.Join(errs...)
+	return cmp.Or(errs...)
 }

@@ -186,7 +186,8 @@ func (c *Core) startDraft(n *node, blank bool) error {
 	var err error
 	switch {
 	case blank:
-		draft, err = c.store.Create(name)
+		c.afterwards(c.store.Flush)
+		draft, err = c.store.CreateSoon(name)
 	case n.version == nil:
 		err = syscall.EIO
 	default:

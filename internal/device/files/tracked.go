@@ -18,9 +18,11 @@ func (c *Core) renameBytes(e *file, old *entry.Entry) {
 		return
 	}
 	if n := c.byEntry[e.key]; n != nil && n.work != nil && n.work.draft != nil && old.Place != nil {
-		n.work.draft.Rename(c.nameOf(e))
+		n.work.draft.RenameSoon(c.nameOf(e))
+		c.afterwards(c.store.Flush)
 	} else if t := c.rounds.Live(e.Saved.GetVersion()); t != nil && e.Saved.CtimeNs != 0 {
-		t.Version.Rename(c.nameOf(e))
+		t.Version.RenameSoon(c.nameOf(e))
+		c.afterwards(c.store.Flush)
 	}
 }
 

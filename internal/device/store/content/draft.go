@@ -34,6 +34,17 @@ func (s *Store) Create(name Name) (*Draft, error) {
 	return s.beginWhole(&record.Draft{Label: name.label()})
 }
 
+// CreateSoon is Create for a caller that many wait for, and that then calls Flush. In a burst of new files it leaves the disk to that.
+func (s *Store) CreateSoon(name Name) (*Draft, error) {
+	if err := s.admitDraft(); err != nil {
+		return nil, err
+	}
+	return s.beginWholeBy(s.journal.BeginSoon, &record.Draft{Label: name.label()})
+}
+
+// Flush ends a CreateSoon or a RenameSoon.
+func (s *Store) Flush() { s.journal.Flush() }
+
 func (s *Store) admitDraft() error {
 	if s.cfg.Admit == nil {
 		return nil
@@ -89,12 +100,16 @@ func (s *Store) Edit(name Name, base *Version) (*Draft, error) {
 }
 
 func (s *Store) beginWhole(state *record.Draft) (*Draft, error) {
-	id, spare := s.takeSpare()
-	if !spare {
-		id = s.newID(!state.Download)
+	return s.beginWholeBy(s.journal.Begin, state)
+}
+
+func (s *Store) beginWholeBy(begin func(*record.Draft) error, state *record.Draft) (*Draft, error) {
+	id, spare := s.takeSpare(state.Download)
+	if !spare { // Recovery must hear of a body before it exists.
+		id, begin = s.newID(!state.Download), s.journal.Begin
 	}
 	state.Id, state.Current = uint64(id), &record.Layout{}
-	if err := s.journal.Begin(state); err != nil {
+	if err := begin(state); err != nil {
 		if spare {
 			s.dropSpare(id)
 		}
@@ -163,6 +178,9 @@ func (d *Draft) Size() int64 {
 
 // Rename replaces the name that recovery reports. Sync or Mark makes it durable.
 func (d *Draft) Rename(name Name) { d.v.Rename(name) }
+
+// RenameSoon is as for a Version.
+func (d *Draft) RenameSoon(name Name) { d.v.RenameSoon(name) }
 
 // ReadAt is like Version.ReadAt. It keeps working after Seal, while the version is open.
 func (d *Draft) ReadAt(ctx context.Context, p []byte, offset int64) (n int, err error) {

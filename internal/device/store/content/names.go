@@ -22,10 +22,14 @@ func (s *Store) makeBody(b *body) error {
 	return err
 }
 
+func (s *Store) isNamed(b *body) bool {
+	number := b.number.Load()
+	return number != 0 && number <= s.names.durable.Load()
+}
+
 // syncName makes a body's name durable.
 func (s *Store) syncName(b *body) error {
-	isDurable := func() bool { return b.number.Load() != 0 && b.number.Load() <= s.names.durable.Load() }
-	return s.names.syncs.DoUnless(isDurable, func() error {
+	return s.names.syncs.DoUnless(func() bool { return s.isNamed(b) }, func() error {
 		made := s.names.made.Load()
 		err := s.cfg.Disk.SyncDir(bodiesDir)
 		if err == nil {

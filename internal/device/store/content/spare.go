@@ -3,10 +3,9 @@ package content
 import "time"
 
 const (
-	// A burst is this many new files, each within burstGap of the last.
-	burstFiles = 128
-	burstGap   = 20 * time.Millisecond
-	maxSpares  = 32
+	// A burst is so many new files in so long. Gaps do not end it, since a starved device has many.
+	burstFiles, burstTime = 128, time.Second
+	maxSpares  = 64
 	// sparesLast is how long spare bodies outlive their burst.
 	sparesLast = 500 * time.Millisecond
 )
@@ -18,31 +17,29 @@ type spares struct {
 	ready  []ID
 	wanted chan struct{} // Nil unless they are being made.
 	run    int
-	last   time.Time
+	began  time.Time // The run.
 }
 
-// takeSpare returns a body that exists, and is open and empty, if there is one.
-func (s *Store) takeSpare() (id ID, ok bool) {
+// takeSpare returns a body that exists, and is open and empty, if there is one. The last few are for programs, since all wait while one makes a body.
+func (s *Store) takeSpare(forDownload bool) (id ID, ok bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	p := &s.spares
-	if now := time.Now(); now.Sub(p.last) > burstGap {
-		p.run, p.last = 0, now
-	} else {
-		p.run, p.last = p.run+1, now
+	if p.run++; time.Since(p.began) > burstTime {
+		p.run, p.began = 0, time.Now()
 	}
 	if p.wanted == nil && p.run >= burstFiles && s.ctx.Err() == nil {
 		wanted := make(chan struct{}, 1)
 		p.wanted = wanted
 		s.background.Go(func() { s.makeSpares(wanted) })
 	}
-	if len(p.ready) <= maxSpares/2 {
+	if len(p.ready) <= maxSpares*3/4 {
 		select {
 		case p.wanted <- struct{}{}:
 		default:
 		}
 	}
-	if len(p.ready) == 0 {
+	if len(p.ready) == 0 || forDownload && len(p.ready) <= maxSpares/2 {
 		return 0, false
 	}
 	id, p.ready = p.ready[0], p.ready[1:]

@@ -6,8 +6,6 @@ import (
 	"path"
 	"syscall"
 
-	"golang.org/x/sync/errgroup"
-
 	"vouch/internal/device/store/record"
 	"vouch/internal/gather"
 )
@@ -80,13 +78,7 @@ func (v *Version) syncBytes() error {
 // Sync makes versions and their names durable, with a few fsyncs however many they are.
 func (s *Store) Sync(versions ...*Version) error {
 	// No order is needed here: recovery verifies a version until an entry says that it was synced.
-	var group errgroup.Group
-	group.Go(s.journal.Sync)
-	err := s.syncData(s.unsynced(versions...))
-	if journalErr := group.Wait(); err == nil {
-		return journalErr
-	}
-	return err
+	return gather.Together(func() error { return s.syncData(s.unsynced(versions...)) }, s.journal.Sync)
 }
 
 // unsynced opens and returns those of the versions, and of what they read through, that are not durable.
@@ -127,9 +119,9 @@ func (s *Store) syncData(versions []*Version) error {
 	if len(versions) > maxSeparateSyncs {
 		return s.syncTogether(versions)
 	}
-	var group errgroup.Group
+	var syncs []func() error
 	for _, v := range versions {
-		group.Go(func() error {
+		syncs = append(syncs, func() error {
 			v.syncMu.Lock()
 			defer v.syncMu.Unlock()
 			if v.durable.Load() {
@@ -141,7 +133,7 @@ func (s *Store) syncData(versions []*Version) error {
 			return v.becomeDurable()
 		})
 	}
-	return group.Wait()
+	return gather.Together(syncs...)
 }
 
 func (s *Store) syncTogether(versions []*Version) error {
@@ -202,18 +194,20 @@ func (v *Version) syncSides(sealed bool) error {
 	if err := v.rewriteIfSuspect(sealed); err != nil {
 		return err
 	}
-	var group errgroup.Group
+	var syncs []func() error
 	for i, side := range v.sides {
-		if v.written[i] {
-			group.Go(side.sync)
+		if !v.written[i] {
+			continue
 		}
-		if isNew := v.written[i] && !v.named[i]; isNew && i == 0 && !v.state.Overlay {
-			group.Go(func() error { return v.store.syncName(v.body) })
-		} else if isNew {
-			group.Go(func() error { return side.disk.SyncDir(path.Dir(side.name)) })
+		switch syncs = append(syncs, side.sync); {
+		case v.named[i]:
+		case i > 0 || v.state.Overlay:
+			syncs = append(syncs, func() error { return side.disk.SyncDir(path.Dir(side.name)) })
+		case !v.store.isNamed(v.body):
+			syncs = append(syncs, func() error { return v.store.syncName(v.body) })
 		}
 	}
-	if err := group.Wait(); err != nil {
+	if err := gather.Together(syncs...); err != nil {
 		return err
 	}
 	v.named = [2]bool{v.named[0] || v.written[0], v.named[1] || v.written[1]}

@@ -74,10 +74,16 @@ func (v *Version) currentName() Name {
 
 // Rename is like Draft.Rename; Store.Sync makes it durable. A version from Open is in no journal.
 func (v *Version) Rename(name Name) {
+	v.RenameSoon(name)
+	v.store.Flush()
+}
+
+// RenameSoon is Rename for a caller that many wait for, and that then calls Store.Flush.
+func (v *Version) RenameSoon(name Name) {
 	v.store.mu.Lock()
 	v.name = name
 	v.store.mu.Unlock()
-	v.store.journal.Insist(&record.Entry{Id: uint64(v.ID()), Label: name.label()})
+	v.store.journal.InsistSoon(&record.Entry{Id: uint64(v.ID()), Label: name.label()})
 }
 
 func (v *Version) log(entry *record.Entry) error {

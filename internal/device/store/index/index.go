@@ -255,6 +255,11 @@ func (x *Index) Flush() bool {
 	return x.main != nil && !x.failing.Load()
 }
 
+// FlushUpTo is Flush for a caller that needs no change past a position. It does not wait for others' writes.
+func (x *Index) FlushUpTo(position uint64) bool {
+	return x.flushed.Load() >= position && !x.failing.Load() || x.Flush()
+}
+
 func (x *Index) flush() (flushed stamp) {
 	x.mu.Lock()
 	frames := x.unwritten

@@ -8,6 +8,7 @@ import (
 	"os"
 	"path"
 	"sync"
+	"sync/atomic"
 
 	"vouch/internal/device/store/sectors"
 	"vouch/internal/disk"
@@ -31,18 +32,21 @@ type Journal struct {
 	syncs  gather.Rounds
 	synced uint64
 
-	mu        sync.Mutex
+	order atomic.Uint64 // Each draft and each sync takes the next.
+	soon  soon
+
+	mu        sync.Mutex // Taken by lock.
 	file      disk.File
 	drafts    map[uint64]*Draft
 	unwritten map[uint64]bool // Drafts that are ahead of the file.
-	order     uint64          // Each draft and each sync takes the next.
 	logged    uint64          // The last order in the file.
-	reached   uint64          // The last that is durable.
+	reached   atomic.Uint64   // The last that is durable.
 	appended  uint64
 	size      int64
-	rewritten int64 // The size just after the last rewrite.
-	forgotten int   // Drafts that are in the file, and will not be in the next.
-	unsound   bool  // The file may not match drafts, so the next Sync rewrites it.
+	rewritten int64       // The size just after the last rewrite.
+	forgotten int         // Drafts that are in the file, and will not be in the next.
+	unsound   atomic.Bool // The file may not match drafts, so the next Sync rewrites it.
+	refused   atomic.Bool // The last write failed.
 	frame     []byte
 }
 
@@ -79,7 +83,8 @@ func readAll(fsys disk.FS, name string) ([]byte, error) {
 // Resume replaces the journal called name with one that holds drafts. If the
 // disk refuses, so does each later call until it succeeds: files stay readable.
 func Resume(fsys disk.FS, name string, drafts []*Draft, lastOrder uint64) *Journal {
-	j := &Journal{disk: fsys, name: name, drafts: map[uint64]*Draft{}, unwritten: map[uint64]bool{}, order: lastOrder, unsound: true}
+	j := &Journal{disk: fsys, name: name, drafts: map[uint64]*Draft{}, unwritten: map[uint64]bool{}}
+	j.order.Store(lastOrder)
 	for _, draft := range drafts {
 		j.drafts[draft.Id] = draft
 	}
@@ -89,61 +94,68 @@ func Resume(fsys disk.FS, name string, drafts []*Draft, lastOrder uint64) *Journ
 
 // Begin records a new draft. From now on only Append may change it.
 func (j *Journal) Begin(draft *Draft) error {
-	j.mu.Lock()
+	j.lock()
 	defer j.mu.Unlock()
-	j.order++
-	draft.Order = j.order
+	draft.Order = j.order.Add(1)
 	draft.sumAfresh()
 	if err := j.write(&Entry{Id: draft.Id, Whole: draft}); err != nil {
 		return err
 	}
-	j.drafts[draft.Id], j.logged = draft, j.order
+	j.drafts[draft.Id], j.logged = draft, draft.Order
 	return nil
 }
 
 // Adopt brings back a whole draft that the journal had lost. It comes before all others,
 // which may be edits of it. If the disk is full, it waits in memory: see Insist.
 func (j *Journal) Adopt(draft *Draft) {
-	j.mu.Lock()
+	j.lock()
 	defer j.mu.Unlock()
-	if draft.sumAfresh(); j.write(&Entry{Id: draft.Id, Whole: draft}) != nil {
-		j.unwritten[draft.Id], j.unsound = true, true
+	draft.sumAfresh()
+	j.adopt(draft)
+}
+
+func (j *Journal) adopt(draft *Draft) {
+	if j.write(&Entry{Id: draft.Id, Whole: draft}) != nil {
+		j.keepUnwritten(draft.Id)
 	}
 	j.drafts[draft.Id] = draft
 }
 
-// Reached says how far the journal is durable. One that is read with a lower last order has lost synced entries.
-func (j *Journal) Reached() uint64 {
-	j.mu.Lock()
-	defer j.mu.Unlock()
-	return j.reached
+func (j *Journal) keepUnwritten(id uint64) {
+	j.unwritten[id] = true
+	j.unsound.Store(true)
 }
 
+// Reached says how far the journal is durable. One that is read with a lower last order has lost synced entries.
+func (j *Journal) Reached() uint64 { return j.reached.Load() }
+
 // LastOrder is at least the Order of the latest draft.
-func (j *Journal) LastOrder() uint64 {
-	j.mu.Lock()
-	defer j.mu.Unlock()
-	return j.order
-}
+func (j *Journal) LastOrder() uint64 { return j.order.Load() }
 
 // LastEntry returns the Seq of a draft's latest entry.
 func (j *Journal) LastEntry(id uint64) uint64 {
-	j.mu.Lock()
+	j.lock()
 	defer j.mu.Unlock()
 	return j.drafts[id].GetSeq()
 }
 
 // Append writes an entry, which then survives a crash of the program, and folds
 // it into its draft. After an error the draft is unchanged.
-func (j *Journal) Append(entry *Entry) error { return j.append(entry, false) }
+func (j *Journal) Append(entry *Entry) error {
+	j.lock()
+	defer j.mu.Unlock()
+	return j.append(entry, false)
+}
 
 // Insist is Append for an entry that a crash may lose. If it cannot be written, it
 // and its draft's later entries stay in memory, and the next Sync rewrites the file.
-func (j *Journal) Insist(entry *Entry) { _ = j.append(entry, true) }
+func (j *Journal) Insist(entry *Entry) {
+	j.lock()
+	defer j.mu.Unlock()
+	_ = j.append(entry, true)
+}
 
 func (j *Journal) append(entry *Entry, insist bool) error {
-	j.mu.Lock()
-	defer j.mu.Unlock()
 	draft := j.drafts[entry.Id]
 	if draft == nil {
 		return nil // Forgotten: nothing more about it matters.
@@ -153,7 +165,7 @@ func (j *Journal) append(entry *Entry, insist bool) error {
 		if err := j.write(entry); err != nil && !insist {
 			return err
 		} else if err != nil {
-			j.unwritten[entry.Id], j.unsound = true, true
+			j.keepUnwritten(entry.Id)
 		}
 	}
 	draft.fold(entry)
@@ -167,7 +179,8 @@ func (j *Journal) write(entry *Entry) error {
 		}
 	}
 	j.frame = appendFrame(j.frame[:0], entry)
-	if _, err := j.file.WriteAt(j.frame, j.size); err != nil {
+	_, err := j.file.WriteAt(j.frame, j.size)
+	if j.refused.Store(err != nil); err != nil {
 		return err
 	}
 	j.size += int64(len(j.frame))
@@ -177,7 +190,7 @@ func (j *Journal) write(entry *Entry) error {
 
 // Forget leaves a retired draft out of the next rewrite.
 func (j *Journal) Forget(id uint64) {
-	j.mu.Lock()
+	j.lock()
 	defer j.mu.Unlock()
 	delete(j.drafts, id)
 	j.forgotten++
@@ -187,22 +200,23 @@ func (j *Journal) Forget(id uint64) {
 func (j *Journal) Sync() error { return j.syncs.Do(j.syncIfChanged) }
 
 func (j *Journal) syncIfChanged() error {
-	j.mu.Lock()
+	j.lock()
 	wanted := j.appended
 	j.mu.Unlock()
 
 	j.syncMu.Lock()
 	defer j.syncMu.Unlock()
-	j.mu.Lock()
+	j.lock()
 	defer j.mu.Unlock()
-	if j.synced >= wanted && !j.unsound {
+	if j.synced >= wanted && !j.unsound.Load() {
 		return nil
 	}
-	if j.order++; j.unsound {
+	order := j.order.Add(1)
+	if j.unsound.Load() {
 		return j.rewrite()
 	}
-	if j.write(&Entry{Seq: j.order}) == nil { // A full disk can still sync the rest.
-		j.logged = j.order
+	if j.write(&Entry{Seq: order}) == nil { // A full disk can still sync the rest.
+		j.logged = order
 	}
 	file, appended, logged := j.file, j.appended, j.logged
 	j.mu.Unlock()
@@ -212,7 +226,8 @@ func (j *Journal) syncIfChanged() error {
 		// Another fsync would prove nothing. Memory has it all, so write it afresh.
 		return j.rewrite()
 	}
-	j.synced, j.reached = appended, logged
+	j.synced = appended
+	j.reached.Store(logged)
 	return nil
 }
 
@@ -230,7 +245,7 @@ func (j *Journal) Rewrite() error { return j.rewriteIf(func() bool { return true
 func (j *Journal) rewriteIf(due func() bool) error {
 	j.syncMu.Lock()
 	defer j.syncMu.Unlock()
-	j.mu.Lock()
+	j.lock()
 	defer j.mu.Unlock()
 	if !due() {
 		return nil
@@ -239,13 +254,13 @@ func (j *Journal) rewriteIf(due func() bool) error {
 }
 
 func (j *Journal) rewrite() error {
-	j.unsound = true
-	temporary := j.name + ".new"
+	j.unsound.Store(true)
+	temporary, order := j.name+".new", j.order.Load()
 	file, err := j.disk.OpenFile(temporary, os.O_RDWR|os.O_CREATE|os.O_TRUNC, 0o600)
 	if err != nil {
 		return err
 	}
-	size, err := j.restate(file)
+	size, err := j.restate(file, order)
 	if err == nil {
 		err = j.disk.Rename(temporary, j.name)
 	}
@@ -260,18 +275,20 @@ func (j *Journal) rewrite() error {
 	if err := j.disk.SyncDir(path.Dir(j.name)); err != nil {
 		return err
 	}
-	j.unsound, j.logged, j.reached = false, j.order, j.order
+	j.logged = order
+	j.reached.Store(order)
+	j.unsound.Store(false)
 	return nil
 }
 
-func (j *Journal) restate(file disk.File) (size int64, err error) {
+func (j *Journal) restate(file disk.File, order uint64) (size int64, err error) {
 	out := bufio.NewWriterSize(io.NewOffsetWriter(file, 0), 64<<10)
 	write := func(entry *Entry) {
 		n, _ := out.Write(appendFrame(nil, entry)) // Flush reports it.
 		size += int64(n)
 	}
-	if j.order > 0 {
-		write(&Entry{Seq: j.order})
+	if order > 0 {
+		write(&Entry{Seq: order})
 	}
 	for _, draft := range oldestFirst(j.drafts) {
 		write(&Entry{Id: draft.Id, Whole: draft})
@@ -284,7 +301,7 @@ func (j *Journal) restate(file disk.File) (size int64, err error) {
 
 // Close releases the file without syncing it. The journal must not be used again.
 func (j *Journal) Close() error {
-	j.mu.Lock()
+	j.lock()
 	defer j.mu.Unlock()
 	if j.file == nil {
 		return nil

@@ -94,8 +94,8 @@ func (r *Rounds) along(t *Tracked) (along []*Tracked) {
 	readsOn := time.Since(r.readAt) < readingOn
 	r.readAt = time.Now()
 	for passed := 0; readsOn && t.next != nil && len(along) < maxAlong && passed < maxPassed; passed++ {
-		if t = t.next; !t.Synced && !t.applied && !t.retired && t.Version.Manifest().Content.GetSize() <= wire.MaxSmallBytes {
-			along = append(along, t)
+		if t = t.next; !t.Synced && !t.isAlong && !t.applied && !t.retired && t.Version.Manifest().Content.GetSize() <= wire.MaxSmallBytes {
+			t.isAlong, along = true, append(along, t)
 		}
 	}
 	return along

@@ -19,6 +19,7 @@ type Tracked struct {
 	next     *Tracked // Until it is applied.
 	users    int      // Ops and errands.
 	overlay  bool     // It came without a body of its own.
+	isAlong  bool     // Some reader's sync has taken it along.
 	applied  bool
 	retired  bool
 	unhashed error

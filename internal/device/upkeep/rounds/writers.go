@@ -22,8 +22,8 @@ func (r *Rounds) SyncNames() error { return r.cfg.Index.SyncUpTo(r.namedAt.Load(
 
 // Mark durably makes a synced draft a finished save. The core is not locked.
 func (r *Rounds) Mark(draft *content.Draft) error {
-	return gather.Together(draft.Mark, r.cfg.Index.Sync, func() error {
+	return gather.Together(func() error {
 		r.cfg.Anchor.Note(r.durablyReached) // As far as the draft's sync will do: a journal with that has all the bytes.
-		return nil
-	})
+		return r.cfg.Index.Sync()
+	}, draft.Mark)
 }
