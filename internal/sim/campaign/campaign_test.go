@@ -71,7 +71,7 @@ func TestRemovingADefenceBreaksAPromise(t *testing.T) {
 		{"reads are verified", "store/content/body.go", " && sums.Match(within/pageSize, pages)", "", "rot", WrongRead},
 		{"a draft is checked against what was written", "store/content/read.go", "n == len(part) && layout.Match(run.Offset, part)", "n == len(part)", "rot in unsaved", Poisoned},
 		{"a close after an fsync leaves a mark", "store/content/sync.go", "return d.sync(true)", "return d.sync(false)", "client killed", Lost},
-		{"an fsync reaches the bytes", "store/content/sync.go", "group.Go(side.sync)", "_ = side", "client killed", Lost},
+		{"an fsync reaches the bytes", "store/content/sync.go", "syncs = append(syncs, side.sync);", "", "client killed", Lost},
 		{"bad bytes are kept", "store/content/repair.go", "if rotten {", "if false {", "rot", Silent},
 		{"a scrub reads past the cache", "store/content/check.go", "errors.Join(err, file.DropCache())", "errors.Join(err, file.WriteOut(0, 0))", "rot", Unrepaired},
 		{"a killed writer has not finished", "programs/intent/closing.go", "w.Ended.Worse(verdict)", "w.Ended", "writer killed", Poisoned},
