@@ -5,7 +5,7 @@ import "time"
 const (
 	// A burst is so many new files in so long. Gaps do not end it, since a starved device has many.
 	burstFiles, burstTime = 128, time.Second
-	maxSpares  = 64
+	maxSpares             = 64
 	// sparesLast is how long spare bodies outlive their burst.
 	sparesLast = 500 * time.Millisecond
 )
