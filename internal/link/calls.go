@@ -29,13 +29,6 @@ func (c *Client) Keep(ctx context.Context, request *wire.KeepRequest) error {
 	return err
 }
 
-// Get fetches a block of about size bytes, unchecked: blockcodec.Decode reads it.
-func (c *Client) Get(ctx context.Context, request *wire.GetBlockRequest, size int) (*wire.Block, error) {
-	return retry(ctx, c, request.Folder, func(n *connection) (*wire.Block, error) {
-		return n.get(ctx, request, size)
-	})
-}
-
 // SnapshotPage is one page of the files alive at one position. A child may come before its directory.
 func (c *Client) SnapshotPage(ctx context.Context, request *wire.SnapshotRequest) (*wire.SnapshotReply, error) {
 	reply, err := call(ctx, c, wire.GatewaySnapshot, request)

@@ -33,6 +33,7 @@ var errCutShort = rpc.Errorf(rpc.Invalid, "the connection ended in the middle of
 type resuming struct {
 	lostAt atomic.Pointer[time.Time]
 	turn   clock.Mutex
+	gets   resumingGets
 }
 
 func (r *resuming) isOn() bool {

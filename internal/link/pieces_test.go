@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"vouch/internal/blockcodec"
+	"vouch/internal/blocktree"
 	"vouch/internal/rpc"
 	"vouch/internal/rpc/rpctest"
 	"vouch/internal/wire"
@@ -72,6 +73,51 @@ func TestOnlyALostConnectionHasBlocksGoInPieces(t *testing.T) {
 				rand.Read(data)
 				require.NoError(t, client.Put(t.Context(), &wire.PutBlockRequest{Folder: folder, Blocks: []*wire.Block{blockcodec.Encode(wire.Sum(data), data)}}))
 				require.Equal(t, test.puts, puts.Load())
+			})
+		})
+	}
+}
+
+func TestABlockComesOverALinkThatNeverCarriesOneWhole(t *testing.T) {
+	for name, test := range map[string]struct{ drops, wholes, parts int32 }{
+		"one outage":        {drops: 1, wholes: 2},
+		"it keeps dropping": {drops: 1000, wholes: 2, parts: 64},
+	} {
+		t.Run(name, func(t *testing.T) {
+			rpctest.Simulate(t, func(t *testing.T) {
+				var mux rpc.Mux
+				var wholes, asked, parts atomic.Int32
+				data := make([]byte, wire.BlockSize)
+				rand.Read(data)
+				hash, tree := wire.Sum(data), blocktree.Of(data)
+				wire.GatewayGet.Handle(&mux, func(_ context.Context, conn *rpc.Conn, _ *wire.GetBlockRequest) (*wire.Block, error) {
+					if wholes.Add(1) <= test.drops {
+						time.Sleep(5 * time.Second)
+						conn.Close()
+					}
+					return &wire.Block{Hash: hash[:], Data: data}, nil
+				})
+				wire.GatewayGetPart.Handle(&mux, func(ctx context.Context, conn *rpc.Conn, r *wire.PartRequest) (*wire.Part, error) {
+					if n := asked.Add(1); n%20 == 0 {
+						time.Sleep(time.Second / 2)
+						conn.Close()
+						return nil, context.Canceled
+					}
+					parts.Add(1)
+					time.Sleep(time.Second)
+					return &wire.Part{Data: data[r.Offset:][:r.Length], Proof: tree.Prove(r)}, nil
+				})
+				client := start(t, &mux).client
+				var block *wire.Block
+				for tries := 0; block == nil && tries < 20; tries++ { // A long outage ends a call.
+					ctx, cancel := context.WithTimeout(t.Context(), 7*time.Second)
+					block, _ = client.Get(ctx, &wire.GetBlockRequest{Folder: folder, Hash: hash[:], Size: wire.BlockSize}, wire.BlockSize)
+					cancel()
+				}
+				require.NotNil(t, block)
+				require.Equal(t, hash, wire.Sum(block.Data))
+				require.LessOrEqual(t, wholes.Load(), test.wholes+1)
+				require.LessOrEqual(t, parts.Load(), 2*test.parts)
 			})
 		})
 	}
