@@ -146,10 +146,10 @@ func (a *Admin) purge(ctx context.Context, order *wire.Order, remove func(contex
 	})
 }
 
-// liftOthers stores whole each block of another file that is layered on any of those that are to be purged,
-// which it would keep. One that cannot be read must not hold back the order.
+// liftOthers stores whole each block of another file that would keep, beneath its layers, bytes that only the purged files had.
+// One that cannot be read must not hold back the order.
 func (a *Admin) liftOthers(ctx context.Context, order *wire.Order) error {
-	folder, files, own, others := order.Folder.Id, map[uint64]bool{}, map[wire.Hash]bool{}, false
+	folder, files, others := order.Folder.Id, map[uint64]bool{}, false
 	for _, purge := range order.Purges {
 		files[purge.File] = true
 	}
@@ -160,21 +160,22 @@ func (a *Admin) liftOthers(ctx context.Context, order *wire.Order) error {
 	}); err != nil || !others {
 		return err
 	}
-	for file := range files {
-		if err := a.eachRevision(ctx, &wire.HistoryRequest{Folder: folder, File: file}, func(r *wire.Revision, _ []byte) {
-			for _, hash := range wire.SplitHashes(r.Content.GetHashes()) {
-				own[hash] = true
-			}
-		}); err != nil && rpc.CodeOf(err) != rpc.NotFound {
-			return err
-		}
-	}
-	doomed, err := a.Blocks.StoredAs(ctx, folder, slices.Collect(maps.Keys(own)))
+	own, err := a.blocksOf(ctx, folder, files)
 	if err != nil {
 		return err
 	}
+	doomed, err := a.Blocks.StoredAs(ctx, folder, own)
+	if err != nil {
+		return err
+	}
+	keepsDoomed := func(l *wire.Layered) bool {
+		return isAnothers(l) && slices.ContainsFunc(wire.SplitHashes(l.Sources), func(source wire.Hash) bool { return doomed[source] })
+	}
+	if err := a.spareShown(ctx, folder, files, doomed, keepsDoomed); err != nil {
+		return err
+	}
 	return a.Blocks.Each(ctx, folder, nil, func(l *wire.Layered) error {
-		if !isAnothers(l) || !slices.ContainsFunc(wire.SplitHashes(l.Sources), func(source wire.Hash) bool { return doomed[source] }) {
+		if !keepsDoomed(l) {
 			return nil
 		}
 		block, err := a.Blocks.GetBlock(ctx, folder, wire.Hash(l.Hash))
@@ -189,6 +190,44 @@ func (a *Admin) liftOthers(ctx context.Context, order *wire.Order) error {
 		}
 		return nil
 	})
+}
+
+// spareShown takes from doomed each source that the history of a file which stays shows in full, as a whole block or a top layer.
+// So purging a copy stores nothing of its original again.
+func (a *Admin) spareShown(ctx context.Context, folder uint64, purged map[uint64]bool, doomed map[wire.Hash]bool, keepsDoomed func(*wire.Layered) bool) error {
+	staying := map[uint64]bool{}
+	if err := a.Blocks.Each(ctx, folder, nil, func(l *wire.Layered) error {
+		if !purged[l.File] && keepsDoomed(l) {
+			staying[l.File] = true
+		}
+		return nil
+	}); err != nil {
+		return err
+	}
+	named, err := a.blocksOf(ctx, folder, staying)
+	if err != nil {
+		return err
+	}
+	shown, err := a.Blocks.Marks(ctx, folder, named)
+	for _, source := range shown {
+		delete(doomed, source)
+	}
+	return err
+}
+
+// blocksOf returns those that any revision of some files names.
+func (a *Admin) blocksOf(ctx context.Context, folder uint64, files map[uint64]bool) ([]wire.Hash, error) {
+	named := map[wire.Hash]bool{}
+	for file := range files {
+		if err := a.eachRevision(ctx, &wire.HistoryRequest{Folder: folder, File: file}, func(r *wire.Revision, _ []byte) {
+			for _, hash := range wire.SplitHashes(r.Content.GetHashes()) {
+				named[hash] = true
+			}
+		}); err != nil && rpc.CodeOf(err) != rpc.NotFound {
+			return nil, err
+		}
+	}
+	return slices.Collect(maps.Keys(named)), nil
 }
 
 // isAnothers reports a former path that another file has had since, whose quarantined work must stay.

@@ -273,6 +273,22 @@ func TestASilentServerHoldsUpNoUseOfALayeredBlock(t *testing.T) {
 	}
 }
 
+func TestThePartsOfALayeredBlockCostOneReadOfIt(t *testing.T) {
+	rpctest.Simulate(t, func(t *testing.T) {
+		c := startGateways(t, 1, gateway.Limits{})
+		file := c.join("writer", wire.Permission_WRITE, 0).beginFile(random(editedSize))
+		file.become(appended(file.text(), 1000))
+		blocks, hash := layers.New(c.blockServers(), c.admin), wire.Sum(file.text())
+		for leaf := range uint32(3) {
+			_, err := blocks.GetPart(c.ctx, &wire.PartRequest{Folder: c.folder, Hash: hash[:], Size: uint32(len(file.text())), Offset: leaf * blocktree.LeafBytes, Length: blocktree.LeafBytes})
+			require.NoError(t, err)
+			if leaf == 0 {
+				c.loseOn(c.servers[3:6], wire.Sum(file.texts[0]))
+			}
+		}
+	})
+}
+
 func TestAnAdministratorsRewindSecuresABlocksSources(t *testing.T) {
 	rpctest.Simulate(t, func(t *testing.T) {
 		c := startGateways(t, 1, gateway.Limits{})
@@ -303,6 +319,24 @@ func TestAPurgeLeavesNoOverwrittenBytesBeneathACopy(t *testing.T) {
 		cleaned.become(appended(cleaned.text(), 1000))
 		c.requireOnlyWhatIsKept(cleaned.texts...)
 		require.False(t, c.stores(c.blockServers(), wire.Sum(file.texts[0])))
+	})
+}
+
+func TestPurgingACopyStoresNothingOfItsOriginalAgain(t *testing.T) {
+	rpctest.Simulate(t, func(t *testing.T) {
+		c := startGateways(t, 1, gateway.Limits{})
+		file, admin := c.join("writer", wire.Permission_WRITE, 0).beginFile(random(editedSize)), c.administrator()
+		for range 15 {
+			file.become(appended(file.text(), 1000))
+		}
+		before, copied := c.storedBytes(), file.beginFile(file.text())
+		copied.become(appended(copied.text(), 1000))
+
+		purge, err := admin.PlanPurge(c.ctx, &wire.Folder{Id: c.folder, Name: c.name}, string(copied.last.Place.Name))
+		require.NoError(t, err)
+		require.NoError(t, admin.Purge(c.ctx, purge))
+		c.requireOnlyWhatIsKept(file.texts...)
+		require.Equal(t, before, c.storedBytes())
 	})
 }
 

@@ -29,6 +29,8 @@ const (
 	shardTimeout  = 10 * time.Second
 	// partPatience is how long a part may take before the shard is asked too, since a server may be silent.
 	partPatience = 100 * time.Millisecond
+	// Whoever asks for one part of a layered block soon asks for the next. So many are kept whole, for so long.
+	cutBlocks, cutTime = 16, 10 * time.Second
 )
 
 // Shards is the part of metaclient.Client that is used here.
@@ -48,6 +50,7 @@ type Client struct {
 	shards  Shards
 	known   *lru.Cache[wire.BlockKey, *wire.Layered]
 	broken  *lru.Cache[wire.BlockKey, struct{}] // Layered blocks of which a source was found lost.
+	cut     *lru.Cache[wire.BlockKey, *blocktree.Partial]
 	pending pending
 	gates   gates
 }
@@ -56,7 +59,8 @@ type Client struct {
 func New(blocks *blockclient.Client, shards Shards) *Client {
 	known, _ := lru.New[wire.BlockKey, *wire.Layered](knownBlocks) // Fails only on a size below one.
 	broken, _ := lru.New[wire.BlockKey, struct{}](knownBlocks)
-	return &Client{Client: blocks, shards: shards, known: known, broken: broken}
+	cut, _ := lru.New[wire.BlockKey, *blocktree.Partial](cutBlocks)
+	return &Client{Client: blocks, shards: shards, known: known, broken: broken, cut: cut}
 }
 
 // forms has the sources of those of some blocks that are layered.
@@ -209,11 +213,20 @@ func (c *Client) GetPart(ctx context.Context, request *wire.PartRequest) (*wire.
 			return nil, err
 		}
 	}
-	data, err := c.Get(ctx, key.Folder, key.Hash)
-	if err != nil || len(data) != int(request.Size) {
+	block, isKept := c.cut.Get(key)
+	if !isKept {
+		data, _ := c.Get(ctx, key.Folder, key.Hash) // A failure gives no part.
+		if block = blocktree.Whole(key.Hash, data); block != nil {
+			c.cut.Add(key, block)
+			time.AfterFunc(cutTime, func() { c.cut.Remove(key) })
+		}
+	}
+	part := block.Part(&wire.Range{Offset: request.Offset, Length: request.Length})
+	if blocktree.Verify(request, part) != nil {
 		return nil, fmt.Errorf("block %s gives no such part: %w", key.Hash, blockclient.ErrNotFound)
 	}
-	return &wire.Part{Data: slices.Clone(data[request.Offset:][:request.Length]), Proof: blocktree.Of(data).Prove(request)}, nil
+	part.Data = slices.Clone(part.Data)
+	return part, nil
 }
 
 // Missing returns those of some blocks that a probe misses in the form in which they are retained. The probe must stamp nothing.
