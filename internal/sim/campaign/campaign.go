@@ -60,7 +60,8 @@ type Report struct {
 
 type campaign struct {
 	Options
-	faults []fault
+	faults   []fault
+	sizesFor func(seed uint64) []int
 
 	mu     sync.Mutex
 	report Report
@@ -69,7 +70,10 @@ type campaign struct {
 // Run plays a campaign. Broken promises are in the report, not the error.
 func Run(ctx context.Context, options Options) (Report, error) {
 	c := &campaign{Options: options, report: Report{Rounds: map[string]int{}, Violations: []Violation{}}}
-	c.faults = slices.DeleteFunc(slices.Clone(faults), func(f fault) bool { return !strings.HasPrefix(f.name, options.Only) })
+	if c.faults, c.sizesFor = faults, sizesFor; strings.HasPrefix(options.Only, transfers) {
+		c.faults, c.sizesFor = transferFaults, transferSizes
+	}
+	c.faults = slices.DeleteFunc(slices.Clone(c.faults), func(f fault) bool { return !strings.HasPrefix(f.name, options.Only) })
 	if len(c.faults) == 0 {
 		return Report{}, fmt.Errorf("no fault is called %q", options.Only)
 	}
@@ -111,7 +115,7 @@ func (c *campaign) play(ctx context.Context, seed uint64) {
 	if c.Rescanner {
 		start = startRescanner
 	}
-	e, err := newEpisode(seed, start, sizesFor(seed))
+	e, err := newEpisode(seed, start, c.sizesFor(seed))
 	defer e.halt()
 	if e.dawdles = seed%2 == 1; seed%8 == 2 {
 		e.linger = tidyTime

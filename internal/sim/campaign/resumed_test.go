@@ -2,23 +2,15 @@ package campaign
 
 import (
 	"errors"
-	"slices"
 	"syscall"
 	"testing"
-	"time"
+	"testing/synctest"
+
+	"github.com/stretchr/testify/require"
 
 	"vouch/internal/sim/faultdisk"
 	"vouch/internal/wire"
 )
-
-// halfDownloaded leaves a peer's save with one block here, and the device offline.
-func halfDownloaded(r *round) {
-	r.servers.lastFetches.Store(1 + 1)
-	r.peerSaves(r.anyFile(), false)
-	time.Sleep(time.Second / 2)
-	r.client.connect(false)
-	r.servers.lastFetches.Store(0)
-}
 
 func TestAFaultAfterEveryDiskOperationOfADownloadThatGoesOn(t *testing.T) {
 	t.Parallel()
@@ -47,16 +39,6 @@ func TestAFaultAfterEveryDiskOperationOfADownloadThatGoesOn(t *testing.T) {
 	})
 }
 
-// peerScatters has a peer change some pages of each block, too many to come with the update.
-func peerScatters(r *round) {
-	name := r.anyFile()
-	data := slices.Clone(r.files[name])
-	for at := 0; at < len(data); at += wire.BlockSize {
-		copy(data[at+pageSize/2:], r.bytes(wire.MaxSmallBytes/8))
-	}
-	r.peerSavesAs(name, data, "scattered edits")
-}
-
 func TestAFaultAfterEveryDiskOperationOfAPatchedDownload(t *testing.T) {
 	t.Parallel()
 	const size = wire.BlockSize + 2*wire.MaxSmallBytes
@@ -74,11 +56,7 @@ func TestAFaultAfterEveryDiskOperationOfAPatchedDownload(t *testing.T) {
 		return early, err
 	})
 	atEveryCrashPoint(t, "power cut after an outage", size, losses[1:2], func(r *round, point int) (bool, error) {
-		r.servers.lastFetches.Store(1 + 1)
-		peerScatters(r)
-		time.Sleep(time.Second / 2)
-		r.client.connect(false)
-		r.servers.lastFetches.Store(0)
+		halfPatched(r)
 		return r.cutDuring(point, func() {
 			r.client.connect(true)
 			r.settleDown()
@@ -89,5 +67,14 @@ func TestAFaultAfterEveryDiskOperationOfAPatchedDownload(t *testing.T) {
 		defer r.fail(faultdisk.Failure{Calls: faultdisk.Changes, Err: syscall.EIO, Skip: point - 1})()
 		arrive(r)()
 		return r.medium.Injected() > before, nil
+	})
+}
+
+func TestFaultsMeetTransfersThatGoOnAndPatches(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		report, err := Run(t.Context(), Options{Seed: 1, Faults: 8, Parallel: 1, Only: transfers})
+		require.NoError(t, err)
+		require.Empty(t, report.Violations)
 	})
 }
