@@ -4,6 +4,7 @@ import (
 	"context"
 	"maps"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"vouch/internal/clock"
@@ -21,6 +22,7 @@ const officeSaveTime = 10 * time.Second
 
 type office struct {
 	finishing map[tree.Key][]*keeping // Saves whose programs may still be at work on the name.
+	kept      *atomic.Int64           // How many those are, for reading without the lock.
 	saving    map[officeSave]time.Time
 }
 
@@ -30,7 +32,7 @@ type officeSave struct {
 }
 
 func newOffice() office {
-	return office{map[tree.Key][]*keeping{}, map[officeSave]time.Time{}}
+	return office{map[tree.Key][]*keeping{}, new(atomic.Int64), map[officeSave]time.Time{}}
 }
 
 // IsFinishing reports a name that sync must leave as it is, since a program may still be at work on it.
@@ -60,7 +62,9 @@ func (j *Judge) keepName(e tree.File, program *seen.Program) {
 	ctx, end := context.WithCancel(j.core.Context())
 	kept := &keeping{time.Now().Add(patience), end, make(chan struct{})}
 	j.finishing[k] = append(j.finishing[k], kept)
+	j.office.kept.Add(1)
 	j.core.Spawn(func() {
+		defer j.office.kept.Add(-1)
 		defer close(kept.ended)
 		defer end()
 		var waited time.Duration
@@ -80,6 +84,9 @@ func (j *Judge) keepName(e tree.File, program *seen.Program) {
 // YieldNames runs before an update is learnt, since any of its changes may be a marker.
 // It returns once no save that has lost keeps the winner from its name. The core is not locked.
 func (j *Judge) YieldNames(update *wire.Update) {
+	if j.office.kept.Load() == 0 {
+		return
+	}
 	var ahead []*keeping
 	j.core.Locked(func() {
 		for k, kept := range j.finishing {
