@@ -42,6 +42,7 @@ func (d *Device) serveLocks(mux socket.Mux) {
 		if err := d.locks.CatchUp(ctx, d.folderIDs()...); err != nil {
 			list.Stale = err.Error()
 		}
+		d.core.RevealLocks()
 		list.Locks, _ = d.core.Locks()
 		return list, nil
 	})

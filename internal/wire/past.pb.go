@@ -349,7 +349,10 @@ type PastRequest struct {
 	After     []byte `protobuf:"bytes,8,opt,name=after,proto3" json:"after,omitempty"` // Empty at first, then the last reply's next.
 	Limit     uint32 `protobuf:"varint,9,opt,name=limit,proto3" json:"limit,omitempty"`
 	// If set, the reply is the way to the directory instead: it and each above it, and the files in those and the root that have these names.
-	WayWith       []string `protobuf:"bytes,60,rep,name=way_with,json=wayWith,proto3" json:"way_with,omitempty"`
+	WayWith []string `protobuf:"bytes,60,rep,name=way_with,json=wayWith,proto3" json:"way_with,omitempty"`
+	// If either is set, the reply is whichever of these files were alive, and then whatever had these places.
+	Files         []uint64 `protobuf:"fixed64,61,rep,packed,name=files,proto3" json:"files,omitempty"`
+	Places        []*Place `protobuf:"bytes,62,rep,name=places,proto3" json:"places,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -454,12 +457,27 @@ func (x *PastRequest) GetWayWith() []string {
 	return nil
 }
 
+func (x *PastRequest) GetFiles() []uint64 {
+	if x != nil {
+		return x.Files
+	}
+	return nil
+}
+
+func (x *PastRequest) GetPlaces() []*Place {
+	if x != nil {
+		return x.Places
+	}
+	return nil
+}
+
 type PastReply struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	At            *Cursor                `protobuf:"bytes,1,opt,name=at,proto3" json:"at,omitempty"`
 	Revisions     []*Revision            `protobuf:"bytes,2,rep,name=revisions,proto3" json:"revisions,omitempty"` // In order of name.
 	Next          []byte                 `protobuf:"bytes,3,opt,name=next,proto3" json:"next,omitempty"`           // All names up to this one are covered. Empty on the last page. A page may be empty and not the last.
 	Purges        uint64                 `protobuf:"varint,4,opt,name=purges,proto3" json:"purges,omitempty"`      // Changes whenever a purge may have taken something from the position.
+	Answered      uint32                 `protobuf:"varint,60,opt,name=answered,proto3" json:"answered,omitempty"` // How many of the files, and then of the places, fitted. Ask again for the rest.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -522,6 +540,13 @@ func (x *PastReply) GetPurges() uint64 {
 	return 0
 }
 
+func (x *PastReply) GetAnswered() uint32 {
+	if x != nil {
+		return x.Answered
+	}
+	return 0
+}
+
 var File_past_proto protoreflect.FileDescriptor
 
 const file_past_proto_rawDesc = "" +
@@ -549,7 +574,7 @@ const file_past_proto_rawDesc = "" +
 	"\rLabelsRequest\x12\x16\n" +
 	"\x06folder\x18\x01 \x01(\x04R\x06folder\"(\n" +
 	"\x06Labels\x12\x1e\n" +
-	"\x03all\x18\x01 \x03(\v2\f.vouch.LabelR\x03all\"\x91\x02\n" +
+	"\x03all\x18\x01 \x03(\v2\f.vouch.LabelR\x03all\"\xcd\x02\n" +
 	"\vPastRequest\x12\x16\n" +
 	"\x06folder\x18\x01 \x01(\x04R\x06folder\x12\x1d\n" +
 	"\x02at\x18\x02 \x01(\v2\r.vouch.CursorR\x02at\x12\x14\n" +
@@ -560,14 +585,17 @@ const file_past_proto_rawDesc = "" +
 	"\x04list\x18\a \x01(\bR\x04list\x12\x14\n" +
 	"\x05after\x18\b \x01(\fR\x05after\x12\x14\n" +
 	"\x05limit\x18\t \x01(\rR\x05limit\x12\x19\n" +
-	"\bway_with\x18< \x03(\tR\awayWithB\n" +
+	"\bway_with\x18< \x03(\tR\awayWith\x12\x14\n" +
+	"\x05files\x18= \x03(\x06R\x05files\x12$\n" +
+	"\x06places\x18> \x03(\v2\f.vouch.PlaceR\x06placesB\n" +
 	"\n" +
-	"\b_time_ns\"\x85\x01\n" +
+	"\b_time_ns\"\xa1\x01\n" +
 	"\tPastReply\x12\x1d\n" +
 	"\x02at\x18\x01 \x01(\v2\r.vouch.CursorR\x02at\x12-\n" +
 	"\trevisions\x18\x02 \x03(\v2\x0f.vouch.RevisionR\trevisions\x12\x12\n" +
 	"\x04next\x18\x03 \x01(\fR\x04next\x12\x16\n" +
-	"\x06purges\x18\x04 \x01(\x04R\x06purgesB\x15Z\x13vouch/internal/wireb\x06proto3"
+	"\x06purges\x18\x04 \x01(\x04R\x06purges\x12\x1a\n" +
+	"\banswered\x18< \x01(\rR\bansweredB\x15Z\x13vouch/internal/wireb\x06proto3"
 
 var (
 	file_past_proto_rawDescOnce sync.Once
@@ -591,19 +619,21 @@ var file_past_proto_goTypes = []any{
 	(*PastRequest)(nil),   // 5: vouch.PastRequest
 	(*PastReply)(nil),     // 6: vouch.PastReply
 	(*Cursor)(nil),        // 7: vouch.Cursor
-	(*Revision)(nil),      // 8: vouch.Revision
+	(*Place)(nil),         // 8: vouch.Place
+	(*Revision)(nil),      // 9: vouch.Revision
 }
 var file_past_proto_depIdxs = []int32{
 	7, // 0: vouch.Label.at:type_name -> vouch.Cursor
 	0, // 1: vouch.Labels.all:type_name -> vouch.Label
 	7, // 2: vouch.PastRequest.at:type_name -> vouch.Cursor
-	7, // 3: vouch.PastReply.at:type_name -> vouch.Cursor
-	8, // 4: vouch.PastReply.revisions:type_name -> vouch.Revision
-	5, // [5:5] is the sub-list for method output_type
-	5, // [5:5] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	8, // 3: vouch.PastRequest.places:type_name -> vouch.Place
+	7, // 4: vouch.PastReply.at:type_name -> vouch.Cursor
+	9, // 5: vouch.PastReply.revisions:type_name -> vouch.Revision
+	6, // [6:6] is the sub-list for method output_type
+	6, // [6:6] is the sub-list for method input_type
+	6, // [6:6] is the sub-list for extension type_name
+	6, // [6:6] is the sub-list for extension extendee
+	0, // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_past_proto_init() }

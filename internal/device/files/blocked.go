@@ -45,6 +45,9 @@ func (c *Core) hasWay(e *file, place *wire.Place) bool {
 		c.noteHider(occupant)
 		c.block(e, occupant.id, true)
 		return false
+	} else if occupant.isDir() && e.folder.placing.Clears(e.folder.Cursor == nil && !e.folder.Rebuilding, len(c.incoming)) {
+		c.block(e, wholeSnapshot, false)
+		return false
 	}
 	return true
 }
@@ -106,7 +109,9 @@ func (c *Core) wakeBlocked(k key) {
 	if waiting := c.blocked[k]; waiting != nil {
 		delete(c.blocked, k)
 		for id := range waiting {
-			c.wake(key{k.folder, id})
+			if c.incoming[key{k.folder, id}].byName || !k.folder.placing.Defers(id, len(c.todo)) { // A name passes in one transaction.
+				c.wake(key{k.folder, id})
+			}
 		}
 	}
 }

@@ -31,7 +31,7 @@ func (c *Core) isOffline(f *folder) bool {
 
 // isOutOfOrder reports whether a folder, which may be nil, could show a change without an earlier one.
 func (c *Core) isOutOfOrder(f *folder) bool {
-	return c.refollowings > 0 || f != nil && f.isPlacing || f != nil && f.Member && f.Taking != nil && c.connected.Load() && time.Since(c.rebuilder.LastProgress()) < rebuildPatience
+	return c.refollowings > 0 || f != nil && f.placing.IsOn() || f != nil && f.Member && f.Taking != nil && c.connected.Load() && time.Since(c.rebuilder.LastProgress()) < rebuildPatience
 }
 
 // followAgain returns the job, to be run unlocked, of taking up all that is behind. Lookups wait until it is done.

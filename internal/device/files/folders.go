@@ -8,6 +8,7 @@ import (
 
 	"vouch/internal/device/programs/detour"
 	"vouch/internal/device/rules/entry"
+	"vouch/internal/device/rules/order"
 	"vouch/internal/device/rules/outbox"
 	"vouch/internal/device/rules/plan"
 	"vouch/internal/device/sync/locks"
@@ -29,7 +30,7 @@ type folder struct {
 
 	// wasAway holds from a start, a pause or an outage until the ignore rules have been heard.
 	wasAway     bool
-	isPlacing   bool   // What waited for the end of a snapshot is being taken up, a chunk at a time.
+	placing     order.Placing
 	stopCatchUp func() // Not nil while hearRules runs.
 	moves
 	locks *locks.Table // To read. The core's locks.Guard changes it.

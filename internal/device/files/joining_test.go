@@ -1,9 +1,11 @@
 package files_test
 
 import (
+	"bytes"
 	"encoding/binary"
 	"fmt"
 	"runtime"
+	"slices"
 	"testing"
 	"time"
 
@@ -69,6 +71,18 @@ func TestNoHoldOfTheLockGrowsWithASnapshot(t *testing.T) {
 		snapshot()
 		require.Equal(t, 1+directories+2*links, hold.shown)
 		require.LessOrEqual(t, hold.entries, 2*core.Chunk, "in returning to deletions")
+
+		old, name := made[:1+directories], made[0].Place
+		for _, op := range slices.Backward(old) {
+			s.meta.Commit(folderID, "author", &wire.Op{Id: append([]byte{1}, op.Id[1:]...), Verb: wire.Op_DELETE, File: op.File, Kind: op.Kind, Parent: op.Id, Place: op.Place, VersionControl: true})
+		}
+		s.meta.Commit(folderID, "author", &wire.Op{Id: bytes.Repeat([]byte{2}, wire.IDSize), File: top + 1, Kind: wire.Kind_DIRECTORY, Place: name})
+		for i := range uint64(links) {
+			create(200_000+i, top+1, wire.Kind_SYMLINK, &wire.Content{LinkTarget: []byte("x")})
+		}
+		snapshot()
+		require.Len(t, m.list(string(name.Name)), links)
+		require.LessOrEqual(t, hold.entries, 2*core.Chunk, "in returning to a tree that has replaced another")
 	})
 }
 

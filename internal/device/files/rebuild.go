@@ -23,7 +23,7 @@ func (c *Core) newRebuilder(orphanage *rebuild.Orphanage) *rebuild.Rebuilder {
 	return rebuild.New(rebuild.Config{
 		Core: forRebuild{view{c}}, Remote: c.cfg.Remote, Disk: c.cfg.Disk, Index: c.index, Store: c.store, Quarantine: c.quarantine,
 		Tables:    rebuild.Tables{Doubt: tree.Table(doubtTable), Order: tree.Table(orderTable), Unheard: tree.Table(unheardTable)},
-		Orphanage: orphanage, Bodies: c.bodies, Mirror: c.mirror, Space: c.space, Rules: c.rules, Purger: c.purger(), Device: c.cfg.Device, Clock: c.cfg.Clock, Logger: c.cfg.Logger,
+		Orphanage: orphanage, Bodies: c.bodies, Mirror: c.mirror, Space: c.space, Rules: c.rules, Listing: c.listing, Purger: c.purger(), Device: c.cfg.Device, Clock: c.cfg.Clock, Logger: c.cfg.Logger,
 	})
 }
 

@@ -19,6 +19,7 @@ import (
 	"vouch/internal/device/files"
 	"vouch/internal/device/files/watch"
 	"vouch/internal/device/sync/listing"
+	"vouch/internal/device/sync/locks"
 	"vouch/internal/meta/folder"
 	"vouch/internal/sim/faultdisk"
 	"vouch/internal/wire"
@@ -69,6 +70,15 @@ func (s *servers) joinAsIf(name string, size uint64) *member {
 	m.asker().pageLimit = 3
 	m.start()
 	s.t.Cleanup(func() { m.stop(); askers.Delete(m) })
+	m.listAsIf(size)
+	m.connect()
+	m.wait()
+	return m
+}
+
+// listAsIf gives a member that knows no names its first snapshot.
+func (m *member) listAsIf(size uint64) {
+	s := m.servers
 	m.SetFolders([]*wire.Grant{{Folder: &wire.Folder{Id: folderID, Name: "shared"}, Permission: m.permission, Restored: s.restored}})
 	m.paging.Store(true)
 	require.NoError(s.t, m.LearnSnapshot(folderID, func(page []byte) (*wire.SnapshotReply, error) {
@@ -77,9 +87,6 @@ func (s *servers) joinAsIf(name string, size uint64) *member {
 		return reply, err
 	}))
 	m.paging.Store(false)
-	m.connect()
-	m.wait()
-	return m
 }
 
 // studio makes ten shots of ten frames.
@@ -267,8 +274,6 @@ func TestASparseFolderOutlastsWhatNeedsASnapshot(t *testing.T) {
 			a.wait()
 			s.dropAllHistory()
 			b.connect()
-			b.wait()
-			require.Less(s.t, len(b.plainTree()), 40)
 		},
 		"expired history": func(s *servers, a, b *member) {
 			b.disconnect()
@@ -281,11 +286,12 @@ func TestASparseFolderOutlastsWhatNeedsASnapshot(t *testing.T) {
 			b.connect()
 			b.wait()
 			require.Empty(s.t, b.Incidents())
-			require.Less(s.t, len(b.plainTree()), 40)
 		},
 		"lost index": func(_ *servers, _, b *member) {
 			b.loseIndex()
-			b.comeBack()
+			b.start()
+			b.listAsIf(hugeFolder)
+			b.connect()
 		},
 		"earlier index": func(_ *servers, _, b *member) {
 			rollBack := b.backUpIndex()
@@ -315,6 +321,7 @@ func TestASparseFolderOutlastsWhatNeedsASnapshot(t *testing.T) {
 				b.wait()
 				trouble(s, a, b)
 				settle(a, b)
+				require.Less(t, b.KnownNames(folderID), 50, "of 111")
 				require.Equal(t, a.tree(), b.tree())
 				require.Empty(t, b.quarantined())
 			})
@@ -401,5 +408,144 @@ func TestAListingIsNotTakenForThisDevicesOwnWork(t *testing.T) {
 		strike()
 		connectInTurn(ben, replacement)
 		require.Equal(t, tree{"doc": "good"}, requireSame(ben, replacement))
+	})
+}
+
+func TestASparseFolderSkipsALogThatIsLongerThanWhatItKnows(t *testing.T) {
+	inBubble(t, func(t *testing.T, s *servers) {
+		a, b := s.studio(), s.joinAsIf("b", hugeFolder)
+		b.read("shots/7/7")
+		b.wait()
+		b.disconnect()
+		a.write("shots/7/7", "newer")
+		a.wait()
+		var missed []*wire.Revision
+		for seq := range uint64(2000) {
+			missed = append(missed, s.revisions()[len(s.revisions())-1].CloneVT())
+			missed[seq].Seq += seq
+		}
+		require.ErrorIs(t, b.Learn(&wire.Update{Folder: folderID, Revisions: missed, More: true}), listing.ErrFarBehind)
+
+		b.asker().names.Store(0)
+		require.NoError(t, b.snapshot(b.Core))
+		require.Less(t, b.asker().names.Load(), int64(15))
+		b.connect()
+		require.Equal(t, "newer", b.read("shots/7/7"))
+	})
+}
+
+func TestAMovedTreeComesBackWholeThoughItsNamesWereUnknown(t *testing.T) {
+	inBubble(t, func(t *testing.T, s *servers) {
+		a, b := s.studio(), s.joinAsIf("b", hugeFolder)
+		before := a.tree()
+		b.read("shots/7/7")
+		b.requireError("kept", syscall.ENOENT)
+		b.disconnect()
+		b.rename("shots", "kept")
+		a.remove("shots")
+		a.wait()
+		connectInTurn(b, a)
+		settle(a, b)
+		require.Len(t, a.tree(), len(before))
+	})
+}
+
+func TestARenameOverAnUnknownFileIsNotTakenForADeletion(t *testing.T) {
+	inBubble(t, func(t *testing.T, s *servers) {
+		a, b := s.studio(), s.joinAsIf("b", hugeFolder)
+		b.list("shots/7")
+		b.requireError("kept", syscall.ENOENT)
+		b.disconnect()
+		b.rename("shots/7", "kept")
+		a.rename("shots/7/7", "shots/8/8")
+		a.wait()
+		connectInTurn(b, a)
+		settle(a, b)
+		a.requireError("kept/7", syscall.ENOENT)
+	})
+}
+
+func TestAPinOfASparseFolderOutlastsALostIndexAndAMove(t *testing.T) {
+	inBubble(t, func(t *testing.T, s *servers) {
+		a, b := s.studio(), s.joinAsIf("b", hugeFolder)
+		require.NoError(t, b.Pin(t.Context(), "shared/shots/1", nil))
+		require.NoError(t, b.RecordPin("shared/shots/1"))
+		b.wait()
+		time.Sleep(time.Minute)
+		b.loseIndex()
+		a.rename("shots/1", "shots/9/moved")
+		a.wait()
+		b.start()
+		b.fetched.Store(0)
+		b.listAsIf(hugeFolder)
+		connectInTurn(b)
+		require.Zero(t, b.fetched.Load())
+		a.write("shots/9/moved/new", "pinned too")
+		settle(a, b)
+		b.disconnect()
+		require.Len(t, b.list("shots/9/moved"), 11)
+		require.Equal(t, "pinned too", b.read("shots/9/moved/new"))
+		require.Empty(t, b.quarantined())
+	})
+}
+
+func TestAPinPassesToANameThatWasNeverAskedFor(t *testing.T) {
+	for _, pinned := range []string{"shared/shots/1", "shared/shots/1/8"} {
+		for _, isAway := range []bool{false, true} {
+			inBubble(t, func(t *testing.T, s *servers) {
+				a, b := s.studio(), s.joinAsIf("b", hugeFolder)
+				require.NoError(t, b.Pin(t.Context(), pinned, nil))
+				if isAway {
+					b.disconnect()
+				}
+				a.remove("shots/1")
+				a.wait()
+				a.rename("shots/9", "shots/1")
+				a.write("filler", "")
+				if a.wait(); isAway {
+					s.dropAllHistory()
+				}
+				connectInTurn(b)
+				time.Sleep(time.Minute)
+				b.disconnect()
+				require.Equal(t, "frame 98", b.read("shots/1/8"), "%s, away: %v", pinned, isAway)
+			})
+		}
+	}
+}
+
+func TestAPinnedFileCanBeFoundAndSavedOfflineAndBringsNoOther(t *testing.T) {
+	inBubble(t, func(t *testing.T, s *servers) {
+		a, b := s.studio(), s.joinAsIf("b", hugeFolder)
+		require.NoError(t, b.Pin(t.Context(), "shared/shots/7/7", nil))
+		b.disconnect()
+		require.Len(t, b.list("shots"), 10)
+		require.Len(t, b.list("shots/7"), 10)
+		b.requireError("shots/7/7.tmp", syscall.ENOENT)
+
+		b.connect()
+		a.rename("shots/7/7", "shots/3/moved")
+		settle(a, b)
+		b.SetBudget(1 << 30)
+		time.Sleep(time.Minute)
+		require.EqualValues(t, len("frame 77"), b.fetched.Load())
+		b.disconnect()
+		b.requireError("shots/3/moved.tmp", syscall.ENOENT)
+	})
+}
+
+func TestALockInAnUnknownDirectoryIsGivenNoWrongPath(t *testing.T) {
+	inBubble(t, func(t *testing.T, s *servers) {
+		s.studio()
+		b, head := s.joinAsIf("b", hugeFolder), s.revisions()[len(s.revisions())-1]
+		b.ReviseLocks(folderID, func(table *locks.Table) []locks.Change {
+			table.Recall(&wire.Lock{Id: 1, File: head.File, Place: head.Place, Device: "a"})
+			return nil
+		})
+		for _, want := range []string{"shared/.../9", "shared/shots/9/9"} {
+			list, _ := b.Locks()
+			require.Equal(t, want, list[0].Path)
+			b.RevealLocks()
+		}
 	})
 }

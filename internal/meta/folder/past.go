@@ -36,6 +36,10 @@ func Past(r kv.Reader, request *wire.PastRequest) (_ *wire.PastReply, err error)
 		reply.Revisions = v.wayAt(at.Seq, request.Directory, request.WayWith[:min(len(request.WayWith), mostWayNames)], reply.Purges > 0)
 		return reply, nil
 	}
+	if len(request.Files)+len(request.Places) > 0 {
+		reply.Revisions, reply.Answered = v.severalAt(at.Seq, request.Files, request.Places, reply.Purges > 0)
+		return reply, nil
+	}
 	candidates := map[string][]uint64{}
 	if place := (&wire.Place{Directory: request.Directory, Name: request.Name}); request.List {
 		reply.Next = v.everNamedIn(request.Directory, request.After, int(min(cmp.Or(request.Limit, pageRevisions), pageRevisions)), candidates)
@@ -54,6 +58,25 @@ func Past(r kv.Reader, request *wire.PastRequest) (_ *wire.PastReply, err error)
 	}
 	reply.Revisions = p.revisions
 	return reply, nil
+}
+
+// severalAt answers for as many files, and then places, as fit a page.
+func (v view) severalAt(seq uint64, files []uint64, places []*wire.Place, mayBePurged bool) (_ []*wire.Revision, answered uint32) {
+	var p page
+	for i := 0; i < min(len(files)+len(places), pageRevisions) && !p.full(); i++ {
+		var then *wire.Revision
+		if answered++; i < len(files) {
+			if file, node := v.node(files[i]); node != nil {
+				then = v.asOf(file, node, seq)
+			}
+		} else if place := places[i-len(files)]; wire.CheckName(place.GetName()) == nil {
+			then = v.holderAt(seq, place, v.everNamed(place), mayBePurged)
+		}
+		if then != nil && !then.Deleted {
+			p.add(then)
+		}
+	}
+	return p.revisions, answered
 }
 
 const mostWayNames = 4

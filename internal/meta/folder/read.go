@@ -88,10 +88,12 @@ func Log(r kv.Reader, request *wire.LogRequest) (_ *wire.LogReply, err error) {
 	return &wire.LogReply{Revisions: p.revisions, More: last < state.Head.Seq}, nil
 }
 
+// quicklyRead is how many revisions a device takes in about a second.
+const quicklyRead = 20_000
+
 // isMostlyDead reports that the log after a position is long, and over twice as long as a snapshot.
 // A device's lookups wait while it takes one of those, so it is never asked to for a small gain.
 func isMostlyDead(state *wire.FolderState, after uint64) bool {
-	const quicklyRead = 20_000
 	return state.Usage != nil && state.Usage.Uncounted == 0 && state.Head.Seq-after > quicklyRead+2*state.Usage.Files
 }
 
@@ -139,7 +141,7 @@ func Snapshot(r kv.Reader, request *wire.SnapshotRequest) (_ *wire.SnapshotReply
 	nodes := 0
 	visit := func(key, value []byte) bool {
 		file := kv.LastNumber(key)
-		if nodes++; p.full() || nodes > nodesPerPage {
+		if nodes++; p.full() || nodes > nodesPerPage || reply.Files > quicklyRead { // The first page of so many is empty, since most devices want no other.
 			reply.NextPage = kv.Key(number(file)).Number(cursor.Seq).Raw(cursor.Revision).Raw([]byte(pass))
 			return false
 		}

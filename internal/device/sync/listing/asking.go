@@ -8,8 +8,6 @@ import (
 	"slices"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"vouch/internal/device/rules/ignore"
 	"vouch/internal/device/tree"
 	"vouch/internal/wire"
@@ -24,9 +22,10 @@ const (
 )
 
 var (
-	errOffline  = errors.New("the servers cannot be reached")
-	errOutdated = errors.New("the folder's list was taken anew meanwhile")
-	errHalted   = errors.New("the disk cannot record its names")
+	errOffline    = errors.New("the servers cannot be reached")
+	errOutdated   = errors.New("the folder's list was taken anew meanwhile")
+	errUnanswered = errors.New("the servers left a question about names unanswered")
+	errHalted     = errors.New("the disk cannot record its names")
 )
 
 // question is one that is on its way.
@@ -140,17 +139,29 @@ func settingsIn(directory uint64) []string {
 
 // readNames returns the files that have some names.
 func (l *Lister) readNames(ctx context.Context, directory tree.Key, at *wire.Cursor, names []string) ([]*wire.Revision, error) {
-	found := make([][]*wire.Revision, len(names))
-	var reads errgroup.Group
-	for i, name := range names {
-		reads.Go(func() error {
-			reply, err := l.Remote.Past(ctx, &wire.PastRequest{Folder: directory.Folder.Id, At: at, Directory: directory.ID, Name: []byte(name)})
-			found[i] = reply.GetRevisions()
-			return err
-		})
+	return l.readSeveral(ctx, &wire.PastRequest{Folder: directory.Folder.Id, At: at, Places: placesIn(directory.ID, names)})
+}
+
+func placesIn(directory uint64, names []string) (places []*wire.Place) {
+	for _, name := range names {
+		places = append(places, tree.PlaceIn(directory, name))
 	}
-	err := reads.Wait()
-	return slices.Concat(found...), err
+	return places
+}
+
+// readSeveral answers a request for either files or places, in as many pages as that takes.
+func (l *Lister) readSeveral(ctx context.Context, request *wire.PastRequest) (found []*wire.Revision, _ error) {
+	for files, places := request.Files, request.Places; len(files)+len(places) > 0; {
+		reply, err := l.Remote.Past(ctx, &wire.PastRequest{Folder: request.Folder, At: request.At, Files: files, Places: places})
+		if err = cmp.Or(err, wire.CheckRevisions(reply.GetRevisions())); err != nil {
+			return nil, err
+		} else if reply.Answered == 0 {
+			return nil, errUnanswered
+		}
+		found = append(found, reply.Revisions...)
+		files, places = files[min(len(files), int(reply.Answered)):], places[min(len(places), int(reply.Answered)):]
+	}
+	return found, nil
 }
 
 // readPage takes a directory's names after one, and returns where to go on. The core is unlocked.
@@ -232,6 +243,17 @@ func (l *Lister) readAll(directory tree.Key, snapshots int) (err error) {
 	}
 }
 
+// askNames takes the files that have some names in an open directory. The core is unlocked.
+func (l *Lister) askNames(directory tree.Key, snapshots int, names []string) error {
+	return l.ask(directory, snapshots, func(ctx context.Context, at *wire.Cursor) ([]*wire.Revision, error) {
+		return l.readNames(ctx, directory, at, names)
+	}, func() {
+		for _, asked := range names {
+			l.sparse(directory.Folder).absent.Add(name{directory.ID, asked}, struct{}{})
+		}
+	})
+}
+
 // AwaitName returns once a place has its entry or is known to be absent, or that cannot be learned now. It may unlock the core meanwhile.
 // It returns that entry, but none in a folder that is not sparse.
 func (l *Lister) AwaitName(f *tree.Folder, place *wire.Place) tree.File {
@@ -249,9 +271,7 @@ func (l *Lister) AwaitName(f *tree.Folder, place *wire.Place) tree.File {
 				err = l.reach(directory, open)
 				return
 			}
-			err = l.ask(directory, snapshots, func(ctx context.Context, at *wire.Cursor) ([]*wire.Revision, error) {
-				return l.readNames(ctx, directory, at, []string{string(place.Name)})
-			}, func() { l.sparse(f).absent.Add(name{place.Directory, string(place.Name)}, struct{}{}) })
+			err = l.askNames(directory, snapshots, []string{string(place.Name)})
 		})
 	}
 	return l.Core.At(f, place)

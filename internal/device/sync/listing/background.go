@@ -1,6 +1,7 @@
 package listing
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -58,12 +59,16 @@ func (l *Lister) IsBusy() bool { return l.mustScan || l.isWorking || len(l.erran
 
 func (l *Lister) wantsAll(f *tree.Folder) bool {
 	s := l.sparse(f)
-	return s.files <= CheapFiles || s.files <= WholeFiles && l.Space.WouldKeep(f, s.bytes)
+	return l.wouldList(f, s.files, s.bytes)
+}
+
+func (l *Lister) wouldList(f *tree.Folder, files, bytes uint64) bool {
+	return files <= CheapFiles || files <= WholeFiles && l.Space.WouldKeep(f, bytes)
 }
 
 func (l *Lister) isWanted(directory tree.Key) bool {
 	e := l.Core.Get(directory)
-	if e.Entry == nil || !l.IsSparse(e.Folder) || !e.Folder.Member || e.Folder.Rebuilding {
+	if e.Entry == nil || !l.IsSparse(e.Folder) || !e.Folder.Member {
 		return false
 	} else if l.wantsAll(e.Folder) || l.Space.KeepOf(e) == entry.Keep_PINNED {
 		return true
@@ -77,7 +82,7 @@ func (l *Lister) isWanted(directory tree.Key) bool {
 }
 
 // Hold keeps all that is at a path listed, until release. It returns once that is so, or with why it is not yet. The core is unlocked.
-func (l *Lister) Hold(ctx context.Context, path string) (release func(), failure error) {
+func (l *Lister) Hold(ctx context.Context, path string) (release func(), _ error) {
 	path, failures, isSparse := strings.Trim(path, "/"), 0, false
 	l.Core.Locked(func() {
 		_, _ = l.Core.Find(path) // It opens the way there, once a new folder has had its first page.
@@ -90,24 +95,34 @@ func (l *Lister) Hold(ctx context.Context, path string) (release func(), failure
 	if !isSparse {
 		return release, nil
 	}
+	return release, l.awaitWanted(ctx, failures)
+}
+
+// awaitWanted returns once all that is wanted is listed, or there have been more failures than so many. The core is unlocked.
+func (l *Lister) awaitWanted(ctx context.Context, failures int) (failure error) {
 	err := l.Core.Until(ctx, func() bool {
 		if l.failures > failures && l.IsBusy() {
 			failure = fmt.Errorf("not all of its names are known yet: %w", l.failure)
 		}
 		return failure != nil || !l.IsBusy()
 	})
-	if err != nil {
-		return release, err
-	}
-	return release, failure
+	return cmp.Or(err, failure)
 }
 
 // Pin runs pin once all that is at a path is listed. If that cannot be now, the rest follows when it can. The core is unlocked.
 func (l *Lister) Pin(ctx context.Context, path string, pin func() error) error {
 	release, failure := l.Hold(ctx, path)
 	defer release()
-	defer l.Core.Locked(l.Rescan)
-	if err := pin(); err != nil || failure == nil {
+	err, failures, isSparse := pin(), 0, false
+	l.Core.Locked(func() {
+		f := tree.FolderOf(l.Core, strings.Trim(path, "/"))
+		failures, isSparse = l.failures, f != nil && l.IsSparse(f)
+		l.Rescan()
+	})
+	if err == nil && failure == nil && isSparse {
+		failure = l.awaitWanted(ctx, failures) // The directories above it.
+	}
+	if err != nil || failure == nil {
 		return err
 	}
 	return fmt.Errorf("pin %s: %w", path, failure)
@@ -127,7 +142,7 @@ func (l *Lister) AwaitTree(directory tree.File) (isListed bool) {
 	return isListed
 }
 
-// Recall runs as the client starts. A rebuild goes by the whole list, so a sparse folder then takes that.
+// Recall runs as the client starts. A sparse folder that is being rebuilt takes a snapshot, which finds its pins wherever they have gone.
 func (l *Lister) Recall() {
 	for _, f := range l.Core.Folders() {
 		if f.Rebuilding && f.Cursor != nil && l.IsSparse(f) {
@@ -141,23 +156,25 @@ func (l *Lister) Recall() {
 // Run lists what is wanted until the core closes. The core is unlocked.
 func (l *Lister) Run() {
 	for ctx := l.Core.Context(); l.wake.Await(ctx) == nil; {
-		var errands []errand
+		var given []errand
 		var mustScan bool
 		l.Core.Locked(func() {
-			errands, mustScan, l.errands, l.mustScan, l.isWorking = l.errands, l.mustScan, nil, false, true
+			given, mustScan, l.errands, l.mustScan, l.isWorking = l.errands, l.mustScan, nil, false, true
 		})
+		errands := slices.Clone(given)
 		for _, f := range tree.AllFolders(l.Core) {
 			if mustScan {
 				for _, directory := range l.unlisted(f) {
 					errands = append(errands, errand{Key: directory})
 				}
+				errands = append(errands, l.abovePins(f)...)
 			}
 		}
-		err := l.run(ctx, errands)
+		err := cmp.Or(l.run(ctx, errands), l.seekHeirs())
 		l.Core.Locked(func() {
 			if l.isWorking = false; err != nil {
 				l.failures, l.failure = l.failures+1, err
-				l.errands = append(l.errands, slices.DeleteFunc(errands, func(e errand) bool { return !e.surely })...)
+				l.errands = append(l.errands, slices.DeleteFunc(given, func(e errand) bool { return !e.surely })...)
 				l.Rescan()
 			}
 			for _, f := range l.Core.Folders() {
@@ -171,6 +188,26 @@ func (l *Lister) Run() {
 			l.pause(ctx)
 		}
 	}
+}
+
+// abovePins returns the directories through which a person finds what they have pinned, and in which they save it. The core is unlocked.
+func (l *Lister) abovePins(f *tree.Folder) (errands []errand) {
+	var pinned []uint64
+	l.Core.Locked(func() {
+		if l.IsSparse(f) {
+			pinned = l.Space.Pinned(f)
+		}
+	})
+	met := map[uint64]bool{}
+	tree.InChunks(l.Core, pinned, func(id uint64) {
+		for e := l.Core.Get(f.Key(id)); e.Entry != nil; {
+			if e = tree.Parent(l.Core, e); e.Entry == nil || met[e.ID] {
+				return
+			}
+			met[e.ID], errands = true, append(errands, errand{e.Key, true})
+		}
+	})
+	return errands
 }
 
 // pause lasts until the device is connected, or somebody waits to hear that it is not.

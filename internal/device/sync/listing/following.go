@@ -3,6 +3,7 @@ package listing
 import (
 	"cmp"
 	"context"
+	"errors"
 	"maps"
 	"sync"
 	"time"
@@ -28,15 +29,33 @@ type Sifted struct {
 // Takes reports a revision of the update that is not dropped.
 func (s *Sifted) Takes(r *wire.Revision) bool { return s == nil || s.taken[r.Seq] }
 
+// ErrFarBehind means that a folder is to take a snapshot instead of an update.
+var ErrFarBehind = errors.New("a snapshot is shorter than the log that is missing")
+
+// isFarBehind holds once catching up has cost as much as a narrow snapshot would. So a return costs twice the cheaper at most, and a page.
+func (l *Lister) isFarBehind(f *tree.Folder, update *wire.Update) bool {
+	const leastWorthSkipping = 1024
+	s := l.sparse(f)
+	if s.behind += uint64(len(update.Revisions)); !update.More {
+		s.behind = 0
+	}
+	return s.behind > max(l.Core.Names(f), leastWorthSkipping) && len(l.movingDirectories(f)) == 0 // See listCarried.
+}
+
 // Sift runs just before an update is applied. It unlocks the core if a known file has gone where the way is not known.
-func (l *Lister) Sift(f *tree.Folder, update []*wire.Revision) (*Sifted, error) {
+func (l *Lister) Sift(f *tree.Folder, update *wire.Update) (*Sifted, error) {
+	if l.IsSparse(f) && l.isFarBehind(f, update) {
+		return nil, ErrFarBehind
+	} else if err := l.listCarried(f, update.Revisions); err != nil {
+		return nil, err
+	}
 	ways := map[uint64][]*wire.Revision{}
 	for {
 		if !l.IsSparse(f) || f.Cursor == nil {
 			return nil, nil
 		}
 		var news []*wire.Revision // Its caller stops at a gap.
-		for _, r := range update {
+		for _, r := range update.Revisions {
 			if r.Seq == f.Cursor.Seq+1+uint64(len(news)) {
 				news = append(news, r)
 			} else if r.Seq > f.Cursor.Seq {

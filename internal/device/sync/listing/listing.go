@@ -12,6 +12,7 @@
 //  2. What the log has said of a file since the question was asked overrides the answer.
 //  3. A known file is followed wherever it goes, and the directories above it are known and open before it gets there.
 //  4. A name is absent only on the servers' word. Without that, a lookup fails.
+//  5. A snapshot is narrow: it has what the device knows or has worked on, and what 3 needs for that.
 //
 // Methods need the core locked, unless they say otherwise. journal/names-on-demand.md has the reasons.
 package listing
@@ -56,6 +57,8 @@ type Core interface {
 	// Take puts a revision in the remote tree. It is shown as the transaction ends, or at Show.
 	Take(*tree.Folder, *wire.Revision)
 	Show()
+	// Names counts those that a folder shows.
+	Names(*tree.Folder) uint64
 	// NoteProgress hears, with the core unlocked, that a snapshot is getting on.
 	NoteProgress()
 }
@@ -64,6 +67,9 @@ type Core interface {
 type Space interface {
 	KeepOf(tree.File) entry.Keep
 	WouldKeep(f *tree.Folder, bytes uint64) bool
+	Pinned(*tree.Folder) []uint64
+	AwaitedPaths(*tree.Folder) []string
+	RecordedPins(*tree.Folder) ([]uint64, error)
 }
 
 // Config is what a Lister needs.
@@ -103,7 +109,8 @@ func New(cfg Config) *Lister {
 type sparse struct {
 	files, bytes, joinedAt uint64 // Its size and its position when it was joined. These are its row.
 
-	snapshots int // Each ends the questions that were under way.
+	snapshots int    // Each ends the questions that were under way.
+	behind    uint64 // Revisions that have come since the device last had the whole log.
 	questions map[*question]bool
 	absent    *simplelru.LRU[name, struct{}]
 }
@@ -127,6 +134,9 @@ func (l *Lister) sparse(f *tree.Folder) *sparse {
 
 // IsSparse reports a folder of which some directory may not be listed.
 func (l *Lister) IsSparse(f *tree.Folder) bool { return l.sparse(f) != nil }
+
+// IsOnDemand reports a sparse folder that is to stay so.
+func (l *Lister) IsOnDemand(f *tree.Folder) bool { return l.IsSparse(f) && !l.wantsAll(f) }
 
 // state is stored.
 type state byte
@@ -176,7 +186,7 @@ func (l *Lister) IsQuiet(k tree.Key) bool { return l.quiet[k] }
 
 // IsBystander reports such a file whose bytes are left on demand, since it only shares a directory with one that was asked for.
 func (l *Lister) IsBystander(e tree.File) bool {
-	return l.quiet[e.Key] && !l.wantsAll(e.Folder) && l.Space.KeepOf(e) != entry.Keep_PINNED
+	return l.quiet[e.Key] && l.IsOnDemand(e.Folder) && l.Space.KeepOf(e) != entry.Keep_PINNED
 }
 
 // IsFirstSight reports a file whose name may have had an earlier revision that this device never heard of.
@@ -207,10 +217,9 @@ func (l *Lister) Changed(change tree.Change) {
 		l.enqueue(errand{e.Folder.Key(e.Place.Directory), true})
 	}
 	switch {
-	case !e.IsDir():
-	case !e.Exists() && e.Agreed == nil && !e.Alive():
+	case e.IsDir() && !e.Exists() && e.Agreed == nil && !e.Alive():
 		l.setState(e.Key, listed)
-	case was != nil && e.Place != nil && !was.EqualVT(e.Place) && !l.wantsAll(e.Folder) && l.isWanted(e.Key):
+	case was != nil && e.Place != nil && !was.EqualVT(e.Place) && !l.wantsAll(e.Folder) && (e.IsDir() || e.Keep == entry.Keep_PINNED):
 		l.Rescan()
 	}
 }

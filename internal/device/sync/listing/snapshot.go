@@ -15,27 +15,32 @@ import (
 type Snapshot struct {
 	l        *Lister
 	f        *tree.Folder
-	isSifted bool // Something has been left out.
+	first    *wire.SnapshotReply
+	next     losthistory.Pages
+	isNarrow bool
 }
 
-// BeginSnapshot takes its first page. It empties that if the folder is to be joined sparse. The core is unlocked.
-func (l *Lister) BeginSnapshot(f *tree.Folder, first *wire.SnapshotReply) *Snapshot {
-	s := &Snapshot{l: l, f: f}
+// BeginSnapshot takes its first page. A folder of which nothing is known may become sparse. The core is unlocked.
+func (l *Lister) BeginSnapshot(f *tree.Folder, first *wire.SnapshotReply, next losthistory.Pages) *Snapshot {
+	s, becomesSparse := &Snapshot{l: l, f: f, first: first, next: next}, false
 	isNew := func() bool {
 		for range l.Core.IDs(f, wire.RootDirectory+1) {
 			return false
 		}
-		return f.Unlisted && !f.Rebuilding
+		return f.Unlisted
 	}
-	if l.Core.Locked(func() { s.isSifted = l.Remote != nil && first.Files > SparseFiles && isNew() }); !s.isSifted {
+	l.Core.Locked(func() {
+		isLarge := first.Files > SparseFiles && (!f.Rebuilding || !l.wouldList(f, first.Files, first.FileBytes)) // A rebuild awaits all that is wanted.
+		s.isNarrow, becomesSparse = l.IsSparse(f), l.Remote != nil && isLarge && isNew()
+	})
+	if s.isNarrow || !becomesSparse {
 		return s
 	}
 	ctx, cancel := context.WithTimeout(l.Core.Context(), patience)
 	defer cancel()
 	_, err := l.Remote.Past(ctx, &wire.PastRequest{Folder: f.Id, At: first.Cursor}) // A gateway of the last release has no such call.
 	l.Core.Locked(func() {
-		if s.isSifted = err == nil && isNew(); s.isSifted {
-			first.Revisions, first.NextPage = nil, nil
+		if s.isNarrow = err == nil && isNew(); s.isNarrow {
 			l.Index.Put(l.Table.In(f, 0), slices.Concat(tree.EncodeCount(first.Files), tree.EncodeCount(first.FileBytes), tree.EncodeCount(first.Cursor.GetSeq())))
 			delete(l.folders, f)
 			l.setState(f.Root(), closed)
@@ -44,8 +49,20 @@ func (l *Lister) BeginSnapshot(f *tree.Folder, first *wire.SnapshotReply) *Snaps
 	return s
 }
 
-// Take puts every page in the remote tree, and deletes there what none had. seq is its position. The core is unlocked.
-func (s *Snapshot) Take(eachPage func(visit func(*wire.SnapshotReply) error) error, across *losthistory.Crossing, seq uint64) error {
+// EachPage reads them all. The core is unlocked.
+func (s *Snapshot) EachPage(visit func(*wire.SnapshotReply) error) error {
+	return s.eachPage(nil, visit)
+}
+
+func (s *Snapshot) eachPage(worked []uint64, visit func(*wire.SnapshotReply) error) error {
+	if s.isNarrow {
+		return s.l.readNarrow(s.f, s.first.Cursor, worked, visit)
+	}
+	return s.next.Each(s.first, visit)
+}
+
+// Take puts every page in the remote tree, and deletes there what none had. The folder has no cursor, so it learns no name meanwhile. The core is unlocked.
+func (s *Snapshot) Take(across *losthistory.Crossing) error {
 	core := s.l.Core
 	take := func(revisions []*wire.Revision, err error) error {
 		if err == nil {
@@ -60,7 +77,11 @@ func (s *Snapshot) Take(eachPage func(visit func(*wire.SnapshotReply) error) err
 	}
 	var living order.Living
 	var directories order.Directories
-	if err := eachPage(func(page *wire.SnapshotReply) error {
+	var worked []uint64
+	if across.Diverged && s.isNarrow {
+		core.Locked(func() { worked = across.Worked() })
+	}
+	if err := s.eachPage(worked, func(page *wire.SnapshotReply) error {
 		living.Add(page.Revisions)
 		revisions, err := across.Page(page.Revisions)
 		return take(directories.Pass(revisions, len(page.NextPage) == 0), err)
@@ -70,7 +91,7 @@ func (s *Snapshot) Take(eachPage func(visit func(*wire.SnapshotReply) error) err
 	var deletions []*wire.Revision
 	core.Skim(s.f, func(id uint64, _ entry.Plain) bool { return living.Lacks(id) }, func(e tree.File) {
 		if living.Lacks(e.ID) && e.Alive() {
-			deletions = append(deletions, &wire.Revision{Seq: seq, Id: e.Remote.Id, File: e.ID, Kind: e.Kind, Place: e.Remote.Place, Deleted: true})
+			deletions = append(deletions, &wire.Revision{Seq: s.first.Cursor.GetSeq(), Id: e.Remote.Id, File: e.ID, Kind: e.Kind, Place: e.Remote.Place, Deleted: true})
 		}
 	})
 	err := take(across.End(deletions))
@@ -80,36 +101,24 @@ func (s *Snapshot) Take(eachPage func(visit func(*wire.SnapshotReply) error) err
 	return err
 }
 
-// isNews reports a revision that is to be taken, and readies for it. A sparse folder takes every directory, so that the way to
-// any known file is known. It takes everything if the disk or the servers' history is in doubt, since any file may settle that.
+// isNews reports a revision that is to be taken, and readies for it.
 func (s *Snapshot) isNews(r *wire.Revision) bool {
-	l, f := s.l, s.f
-	if e := l.Core.Get(f.Key(r.File)); e.Entry != nil {
+	if e := s.l.Core.Get(s.f.Key(r.File)); e.Entry != nil {
 		return !e.Alive() || r.Deleted || !losthistory.SameRevision(e.Remote, r)
-	} else if !l.IsSparse(f) {
-		return true
+	} else if s.l.IsSparse(s.f) {
+		s.l.introduce(s.f, r)
 	}
-	l.introduce(f, r)
-	takes := r.Kind == wire.Kind_DIRECTORY || f.Rebuilding || f.RolledBack || isSettings(r) || l.IsListed(f.Key(r.Place.Directory)) || r.ConflictOf != 0 && l.isKnown(f.Key(r.ConflictOf))
-	s.isSifted = s.isSifted || !takes
-	return takes
+	return true
 }
 
-// end ends a folder's being sparse if nothing was left out.
 func (s *Snapshot) end() {
-	l, isWhole := s.l, false
-	l.Core.Locked(func() {
-		if sparse := l.sparse(s.f); sparse != nil {
-			sparse.snapshots++
+	s.l.Core.Locked(func() {
+		if sparse := s.l.sparse(s.f); sparse != nil {
+			sparse.snapshots, sparse.behind = sparse.snapshots+1, 0
 			sparse.absent.Purge()
-			if isWhole = !s.isSifted; isWhole {
-				l.makeWhole(s.f)
-			}
+			s.l.Rescan()
 		}
 	})
-	if isWhole {
-		tree.InChunks(l.Core, l.unlisted(s.f), func(directory tree.Key) { l.setState(directory, listed) })
-	}
 }
 
 func (l *Lister) makeWhole(f *tree.Folder) {

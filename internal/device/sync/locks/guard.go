@@ -165,6 +165,14 @@ func (g *Guard) Subject(path string) (File, error) {
 	return File{Folder: e.Folder.Id, ID: e.ID, Place: e.Place, ByName: e.Kind == wire.Kind_DIRECTORY}, nil
 }
 
+// Directories returns those in which a folder has locks.
+func (g *Guard) Directories(f *tree.Folder) (directories []uint64) {
+	for lock := range g.Table(f).All() {
+		directories = append(directories, lock.Place.GetDirectory())
+	}
+	return directories
+}
+
 // List returns every folder's locks as this device last heard of them, and what a person should know about those. The core is not locked.
 func (g *Guard) List() (list []report.Lock, problems []report.Problem) {
 	for _, f := range tree.AllFolders(g.core) {
@@ -180,6 +188,9 @@ func (g *Guard) List() (list []report.Lock, problems []report.Problem) {
 		})
 		tree.InChunks(g.core, all, func(lock *wire.Lock) {
 			s := g.Standing(File{Folder: f.Id, ID: lock.File, Place: lock.Place})
+			if !tree.ReachesRoot(g.core, f, lock.Place) && g.core.Get(f.Key(lock.File)).GetPlace() == nil { // Its directories have not been asked for.
+				s.Path = f.Name + "/.../" + string(lock.Place.GetName())
+			}
 			list = append(list, report.Lock{Path: s.Path, Device: lock.Device, User: lock.User, Since: time.Unix(0, lock.TimeNs).UTC(), Automatic: lock.Automatic})
 			switch taken := (&TakenError{Lock: lock}).Error(); {
 			case !g.isForeign(lock):

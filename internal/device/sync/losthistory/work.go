@@ -2,6 +2,7 @@ package losthistory
 
 import (
 	"bytes"
+	"encoding/binary"
 	"slices"
 	"time"
 
@@ -28,6 +29,15 @@ func (k *Keeper) unseenKey(f *tree.Folder) []byte { return k.cfg.Tables.Restore.
 // WorkOn returns what this device has done to a file.
 func (k *Keeper) WorkOn(file tree.Key) resend.Work {
 	return resend.Decode(k.cfg.Index.Get(k.workKey(file)))
+}
+
+// Worked returns the files that the crossing may send something again for, though the device may have forgotten them.
+func (c *Crossing) Worked() (files []uint64) {
+	rows := c.cfg.Tables.Work.In(c.Folder)
+	for row := range c.cfg.Index.From(rows, rows) {
+		files = append(files, binary.BigEndian.Uint64(row[len(rows):]))
+	}
+	return files
 }
 
 // SetWork takes that encoded.

@@ -2,7 +2,9 @@ package syncer
 
 import (
 	"context"
+	"errors"
 
+	"vouch/internal/device/sync/listing"
 	"vouch/internal/link"
 	"vouch/internal/wire"
 )
@@ -131,6 +133,10 @@ func (s *Syncer) onUpdate(update *wire.Update) {
 		}
 		s.mu.Lock()
 		defer s.mu.Unlock()
-		s.follow(update.Folder, err, update.NeedsSnapshot)
+		if errors.Is(err, listing.ErrFarBehind) {
+			s.follow(update.Folder, nil, true)
+		} else {
+			s.follow(update.Folder, err, update.NeedsSnapshot)
+		}
 	})
 }

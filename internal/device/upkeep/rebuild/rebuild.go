@@ -21,6 +21,7 @@ import (
 	"vouch/internal/device/store/quarantine"
 	"vouch/internal/device/store/verdict"
 	"vouch/internal/device/sync/ignorefiles"
+	"vouch/internal/device/sync/listing"
 	"vouch/internal/device/sync/purged"
 	"vouch/internal/device/tree"
 	"vouch/internal/device/upkeep/bodies"
@@ -83,6 +84,7 @@ type Config struct {
 	Mirror     *mirror.Mirror
 	Space      *space.Keeper
 	Rules      *ignorefiles.Book
+	Listing    *listing.Lister
 	Purger     purged.Purger
 	Device     string
 	Clock      clock.Clock
@@ -205,7 +207,7 @@ func (b *Rebuilder) rebuild(f *tree.Folder) error {
 	}
 	r := b.newRun(f)
 	recallPins, leaveEdited := func() error { return b.cfg.Space.RecallPins(f) }, func() error { return b.core.LeaveBodies(f, r.edited) }
-	if err := inOrder(recallPins, b.core.Settle, r.survey, leaveEdited, r.keepIgnored); err != nil {
+	if err := inOrder(recallPins, b.core.Settle, r.learnNames, r.survey, leaveEdited, r.keepIgnored); err != nil {
 		return err
 	}
 	b.core.Locked(func() { b.cfg.Index.Put(b.cfg.Tables.Doubt.In(f), tree.Present) })

@@ -8,8 +8,10 @@ import (
 
 	"vouch/internal/device/rules/entry"
 	"vouch/internal/device/store/content"
+	"vouch/internal/device/sync/listing"
 	"vouch/internal/device/tree"
 	"vouch/internal/device/upkeep/mirror"
+	"vouch/internal/device/upkeep/unsentlog"
 	"vouch/internal/disk"
 	"vouch/internal/wire"
 )
@@ -29,6 +31,40 @@ type owner struct{ entry, body uint64 }
 
 // spotHash is a smaller key than a spot. A clash costs a needless mark, since inodes are compared too.
 func spotHash(directory uint64, name string) uint64 { return xxh3.HashStringSeed(name, directory) }
+
+// learnNames has a sparse folder know the servers' side of every path that the rebuild will judge.
+func (r *run) learnNames() error {
+	var isSparse bool
+	if r.core.Locked(func() { isSparse = r.cfg.Listing.IsSparse(r.folder) }); !isSparse {
+		return nil
+	}
+	unsent, err := unsentlog.Read(r.cfg.Disk, r.folder.Id)
+	if err != nil {
+		return err
+	}
+	var paths listing.Paths
+	for _, op := range unsent {
+		paths.Add(string(op.Path))
+		paths.Add(string(op.From))
+	}
+	for _, found := range r.unclaimed {
+		paths.Add(pathInFolder(found.Name.Path))
+	}
+	for top, pending := r.top(), []string{""}; len(pending) > 0; pending = pending[1:] {
+		r.NoteProgress()
+		items, err := r.cfg.Disk.List(path.Join(top, pending[0]))
+		if err != nil && !disk.IsAbsence(err) {
+			return err
+		}
+		for _, item := range items {
+			within := path.Join(pending[0], item.Name)
+			if paths.Add(within); item.Type == fs.ModeDir {
+				pending = append(pending, within)
+			}
+		}
+	}
+	return r.cfg.Listing.Cover(r.folder, paths)
+}
 
 func (r *run) survey() error {
 	// Each directory is looked for where the index has it now, so only later moves count.

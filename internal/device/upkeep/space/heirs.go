@@ -33,6 +33,19 @@ func (s *Keeper) pins(f *tree.Folder, state uint64) (all []pin) {
 	return all
 }
 
+// Pinned returns the entries at which a folder's pins stand.
+func (s *Keeper) Pinned(f *tree.Folder) []uint64 {
+	return tree.LastParts(s.index, s.tables.Evicted.In(f, standingPin))
+}
+
+// AwaitedPaths returns those at which a folder's pins wait.
+func (s *Keeper) AwaitedPaths(f *tree.Folder) (paths []string) {
+	for _, p := range s.pins(f, waitingPin) {
+		paths = append(paths, p.paths...)
+	}
+	return paths
+}
+
 func (s *Keeper) storePin(f *tree.Folder, state uint64, p pin) {
 	if len(p.paths) > maxPinPaths {
 		p.paths = slices.Delete(p.paths, 1, 2)
@@ -175,6 +188,7 @@ func (s *Keeper) pinHeirs(f *tree.Folder, w *waiting) (chosen []string) {
 		delete(s.waiting, f)
 		return nil
 	}
+	s.core.WantNames()
 	for _, id := range due {
 		p := pin{id, s.pathsOf(f, waitingPin, id)}
 		for _, path := range p.paths {

@@ -22,7 +22,9 @@ type emptyFolder struct {
 	looks  int
 }
 
-func (c *emptyFolder) Folders() []*tree.Folder  { return []*tree.Folder{c.folder} }
+func (c *emptyFolder) Folders() []*tree.Folder { return []*tree.Folder{c.folder} }
+func (*emptyFolder) WantNames()                {}
+
 func (c *emptyFolder) Locked(work func())       { work() }
 func (c *emptyFolder) Review(work func())       { c.due = append(c.due, work) }
 func (c *emptyFolder) Get(k tree.Key) tree.File { return tree.File{Entry: new(entry.Entry), Key: k} }

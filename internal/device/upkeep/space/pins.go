@@ -55,13 +55,33 @@ func (s *Keeper) recordPins(chosen string, ended []string) (err error) {
 }
 
 func (s *Keeper) pinOf(name string) (f *tree.Folder, e tree.File, keep entry.Keep) {
-	var folder, id uint64
-	if _, err := fmt.Sscanf(name, pinName, &folder, &id, &keep); err == nil {
-		if f = tree.FolderWithID(s.core, folder); f != nil {
-			e = s.core.Get(f.Key(id))
-		}
+	f, id, keep := s.parsePin(name)
+	if f != nil {
+		e = s.core.Get(f.Key(id))
 	}
 	return f, e, keep
+}
+
+func (s *Keeper) parsePin(name string) (f *tree.Folder, id uint64, keep entry.Keep) {
+	var folder uint64
+	if _, err := fmt.Sscanf(name, pinName, &folder, &id, &keep); err == nil {
+		f = tree.FolderWithID(s.core, folder)
+	}
+	return f, id, keep
+}
+
+// RecordedPins returns the files of a folder that RecallPins looks for. The core is not locked.
+func (s *Keeper) RecordedPins(f *tree.Folder) (files []uint64, _ error) {
+	recorded, err := s.disk.List(pinsDir)
+	if disk.IsAbsence(err) {
+		return nil, nil
+	}
+	tree.InChunks(s.core, recorded, func(item disk.Entry) {
+		if in, id, _ := s.parsePin(item.Name); in == f {
+			files = append(files, id)
+		}
+	})
+	return files, err
 }
 
 // RecallPins runs once a folder's rebuild has caught up. The core is not locked.

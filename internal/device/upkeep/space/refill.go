@@ -66,6 +66,8 @@ func (s *Keeper) Refill() (starved bool) {
 		s.core.EachBusy(f, func(e tree.File) {
 			if !e.Exists() || !e.Saved.GetPartial() || !f.Member || s.KeepOf(e) == entry.Keep_ON_DEMAND {
 				return
+			} else if s.core.IsOnDemand(f) && s.KeepOf(e) != entry.Keep_PINNED && !s.core.Downloading(e.Key).Wanted {
+				return
 			}
 			starved = true // Until a later pass finds it whole, so that a restart takes it up again.
 			if s.core.Downloading(e.Key).Wanted || s.KeepOf(e) == entry.Keep_PINNED || !s.isPressed() && s.reserve(e.Key, s.weigh(e.Saved.Content), true) {

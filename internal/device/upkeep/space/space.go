@@ -38,6 +38,10 @@ type Core interface {
 	// Download asks for the rest of a file's last save, and Downloading says how that stands.
 	Download(tree.File)
 	Downloading(tree.Key) Download
+	// WantNames hears that a pin waits for a name, or has passed to one.
+	WantNames()
+	// IsOnDemand reports a folder whose names are, so that knowing one is no reason to download its file.
+	IsOnDemand(*tree.Folder) bool
 	// ForgetFailure clears a Download's.
 	ForgetFailure(tree.Key)
 	IsOpen(tree.Key) bool
