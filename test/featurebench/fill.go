@@ -21,8 +21,8 @@ import (
 
 const filesPerDirectory = 1000
 
-// fill commits files straight to the servers, with a device's credentials.
-func fill(ctx context.Context, state, name string, count int) error {
+// fill commits files straight to the servers, with a device's credentials. Their directories' names begin with prefix.
+func fill(ctx context.Context, state, name, prefix string, count int) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	client, folder, err := connect(ctx, state, name)
@@ -43,7 +43,7 @@ func fill(ctx context.Context, state, name string, count int) error {
 	commits.SetLimit(8)
 	made := 0
 	for n, name, size := 0, "wide", count/10; made < count; n, name, size = n+1, fmt.Sprint("d", n), filesPerDirectory {
-		directory := create(wire.Kind_DIRECTORY, wire.RootDirectory, name)
+		directory := create(wire.Kind_DIRECTORY, wire.RootDirectory, prefix+name)
 		if _, err := syncer.Commit(ctx, client, syncer.Batch{Folder: folder, Ops: []*wire.Op{directory}}); err != nil {
 			return err
 		}

@@ -21,7 +21,7 @@ import (
 
 var (
 	files = flag.Int("files", 10_000, "how many files the folder holds; at least 2000")
-	joins = flag.Int("joins", 0, "if set, time only so many devices' joining of it")
+	joins = flag.Int("joins", 0, "if set, time only so many devices' joining of it, their return, and their loss of an index")
 	built = flag.String("program", "", "the `vouch` to measure, if not this checkout's")
 )
 
@@ -85,7 +85,7 @@ func run(ctx context.Context, root string) error {
 	if err := script(`vouch pause; vouch evict .`); err != nil {
 		return err
 	}
-	if err := fill(ctx, device.State, demo.Folder, *files); err != nil {
+	if err := fill(ctx, device.State, demo.Folder, "", *files); err != nil {
 		return err
 	}
 	env = append(env, "FILLED="+time.Now().Format(time.RFC3339Nano))

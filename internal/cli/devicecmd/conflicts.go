@@ -34,6 +34,9 @@ func listingConflicts(cmd *cobra.Command) *cobra.Command {
 		if err != nil {
 			return err
 		}
+		if status, err := askDevice(cmd, device.CallStatus, false); err == nil && len(status.PartlyKnown) > 0 {
+			cmd.PrintErrf("Names are on demand in %s, so this covers only the directories that have been used here.\n", cliutil.Text(strings.Join(status.PartlyKnown, ", ")))
+		}
 		return cliutil.PrintList(cmd.OutOrStdout(), *asJSON, conflicts, []string{"COPY", "ORIGINAL"},
 			func(c report.Conflict) []string { return []string{c.Path, c.Original} })
 	}

@@ -190,6 +190,9 @@ func printStatus(out io.Writer, s device.Status, activity string) {
 	}
 	fmt.Fprintf(out, "  mount        %s\n  folders      %s\n  stored       %s\n",
 		cliutil.Text(s.Mount), cliutil.Text(strings.Join(s.Folders, ", ")), formatBytes(s.StoredBytes))
+	if len(s.PartlyKnown) > 0 {
+		fmt.Fprintf(out, "  on demand    the names in %s\n", cliutil.Text(strings.Join(s.PartlyKnown, ", ")))
+	}
 	for _, line := range []struct {
 		label  string
 		n      int

@@ -29,6 +29,9 @@ func (v forListing) NoteProgress()                         { v.c.rebuilder.NoteP
 func (v forSpace) WantNames()                     { v.c.listing.Rescan() }
 func (v forSpace) IsOnDemand(f *tree.Folder) bool { return v.c.listing.IsOnDemand(f) }
 
+// PartlyKnown names the folders that are sparse.
+func (c *Core) PartlyKnown() []string { return c.listing.SparseFolders() }
+
 // RevealLocks learns the way to each lock, where that can be done now.
 func (c *Core) RevealLocks() {
 	for _, f := range tree.AllFolders(view{c}) {

@@ -135,6 +135,18 @@ func (l *Lister) sparse(f *tree.Folder) *sparse {
 // IsSparse reports a folder of which some directory may not be listed.
 func (l *Lister) IsSparse(f *tree.Folder) bool { return l.sparse(f) != nil }
 
+// SparseFolders names those that the device is a member of. The core is unlocked.
+func (l *Lister) SparseFolders() (names []string) {
+	l.Core.Locked(func() {
+		for _, f := range l.Core.Folders() {
+			if f.Member && l.IsSparse(f) {
+				names = append(names, f.Name)
+			}
+		}
+	})
+	return names
+}
+
 // IsOnDemand reports a sparse folder that is to stay so.
 func (l *Lister) IsOnDemand(f *tree.Folder) bool { return l.IsSparse(f) && !l.wantsAll(f) }
 
