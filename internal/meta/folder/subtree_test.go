@@ -1,9 +1,12 @@
 package folder
 
 import (
+	"bytes"
 	"encoding/hex"
 	"fmt"
+	"math"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
 
@@ -46,7 +49,7 @@ func TestAPathCostsWhatItHas(t *testing.T) {
 		w := newWorld(t)
 		scratch := w.put("scratch").File
 		w.put("notes")
-		first := w.put("notes/todo", "first")
+		first, began := w.put("notes/todo", "first"), w.mark()
 		w.churn(scratch, others)
 		w.apply(w.move(w.put("notes/draft", "left"), w.place("draft")))
 		for i := range others {
@@ -75,6 +78,11 @@ func TestAPathCostsWhatItHas(t *testing.T) {
 		require.NoError(t, err)
 		require.Len(t, plan.Steps, 1)
 		costs["restore"] = r.keys.Load()
+		r = &counted{Reader: w.View()}
+		plan, err = Rewind(r, &wire.RewindRequest{Folder: testFolder, Path: []byte("small"), ToTimeNs: began}, wire.ID{})
+		require.NoError(t, err)
+		require.Len(t, plan.Steps, 1)
+		require.Less(t, r.keys.Load(), int64(100), "a rewind, whose search by time grows a little")
 		return costs
 	}
 	require.Equal(t, cost(50), cost(500))
@@ -138,4 +146,47 @@ func TestALogNeedsNoListsOfBlocks(t *testing.T) {
 	require.Less(t, reply.SizeVT(), 1000)
 	require.Equal(t, []uint64{file.Content.Size}, reply.Sizes)
 	require.NoError(t, reply.Revisions[0].Check())
+}
+
+// With the clocks said to have gone back, a rewind reads the whole log. That is the oracle.
+func TestADirectorysRewindIsThatOfTheWholeLog(t *testing.T) {
+	eachSeed(t, func(t *testing.T, s *story) {
+		scratch, marks, paths := s.put("scratch").File, []int64{}, map[string]bool{}
+		for i := range 120 {
+			if s.step(); i%20 == 0 {
+				marks = append(marks, s.mark())
+				for _, head := range s.heads {
+					paths[s.pathOf(head)] = paths[s.pathOf(head)] || isDirectory(head) || head.File%4 == 0
+				}
+			}
+		}
+		s.churn(scratch, 1500)
+		spared := false
+		for path, isAsked := range paths {
+			if !isAsked || strings.HasPrefix(path, "scratch") {
+				continue
+			}
+			request := &wire.RewindRequest{Folder: testFolder, Path: []byte(path), ToTimeNs: marks[len(path)%len(marks)], Device: []string{"", "dev1"}[len(path)%2]}
+			walked, scanned := &counted{Reader: s.View()}, &counted{Reader: wentBack{s.View()}}
+			got, err := Rewind(walked, request, wire.ID{})
+			require.NoError(t, err)
+			want, err := Rewind(scanned, request, wire.ID{})
+			require.NoError(t, err)
+			require.True(t, want.EqualVT(got), "%s\nwant %v\ngot %v", request, want, got)
+			spared = spared || walked.keys.Load() < scanned.keys.Load()/2
+		}
+		require.True(t, spared)
+	})
+}
+
+type wentBack struct{ kv.Reader }
+
+func (w wentBack) Get(key []byte) ([]byte, error) {
+	value, err := w.Reader.Get(key)
+	if !bytes.Equal(key, view{id: testFolder}.table(folderTag)) {
+		return value, err
+	}
+	state := kv.Decode[wire.FolderState](key, value)
+	state.PeakNs = math.MaxInt64
+	return state.MarshalVT()
 }

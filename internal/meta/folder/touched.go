@@ -3,6 +3,7 @@ package folder
 import (
 	"bytes"
 	"cmp"
+	"slices"
 	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
@@ -40,12 +41,11 @@ func (v view) touchedIn(scope undo.Scope, top []byte, effort Effort) *touched {
 		view: v, scope: scope, after: v.lastBy(scope.AfterNs), end: state.Head.Seq,
 		name: top[bytes.LastIndexByte(top, '/')+1:], below: map[uint64]bool{wire.RootDirectory: false},
 	}
-	if effort.allow(0, t.end-t.after); t.after > state.Expired.Seq {
+	if t.after > state.Expired.Seq {
 		t.floorNs = v.revisionAt(t.after).TimeNs
 	}
 	indexes := map[uint64]int32{}
-	kv.Scan(v, v.logKey(t.after+1), v.table(logTag).End(), func(key, value []byte) bool {
-		entry := kv.Borrow[wire.LogEntry](key, value)
+	note := func(entry *wire.LogEntry) bool {
 		r := entry.Revision
 		if t.isBelieved(r) {
 			t.believed = r.Seq
@@ -64,8 +64,73 @@ func (v view) touchedIn(scope undo.Scope, top []byte, effort Effort) *touched {
 		}
 		effort.tell(r.Seq-t.after, shares*(t.end-t.after))
 		return true
-	})
+	}
+	scan := func(visit func(*wire.LogEntry) bool) {
+		kv.Scan(v, v.logKey(t.after+1), v.table(logTag).End(), func(key, value []byte) bool { return visit(kv.Borrow[wire.LogEntry](key, value)) })
+	}
+	// Only the whole log tells which revisions to believe, if the clocks have gone back since that time.
+	if len(top) > 0 && state.PeakNs <= scope.AfterNs && listedFrom(state) <= t.after+1 {
+		if positions, isWhole := v.everBelow(top, t.after, min((t.end-t.after)/entriesPerStep, effort.Revisions)); isWhole {
+			for _, seq := range positions {
+				note(v.entry(seq))
+			}
+			scan(func(entry *wire.LogEntry) bool {
+				effort.allow(0, entry.Revision.Seq-t.after)
+				t.seen = t.seen || scope.Concerns(entry.Revision)
+				return !t.seen
+			})
+			return t
+		}
+	}
+	effort.allow(0, t.end-t.after)
+	scan(note)
 	return t
+}
+
+// everBelow returns, in order, the positions after one of every file that has been at or below a path since, or on the way to it.
+// It joins names from different times, as a rewind of one device does. It gives up after so many steps.
+func (v view) everBelow(path []byte, after, steps uint64) (positions []uint64, isWhole bool) {
+	var directories []uint64
+	met := map[uint64]bool{}
+	visit := func(isThere bool) func(uint64) bool {
+		return func(id uint64) bool {
+			file, node := v.node(id)
+			if steps = max(steps, 1) - 1; node == nil || !isThere && node.Seq <= after {
+				return steps > 0
+			}
+			if node.IsDirectory && !met[file] {
+				directories = append(directories, file)
+			}
+			if node.Seq > after && !met[file] {
+				positions = append(positions, node.Seq)
+				kv.Scan(v, v.chainKey(file).Number(after+1), v.chainKey(file).End(), func(key, _ []byte) bool {
+					positions, steps = append(positions, kv.LastNumber(key)), max(steps, 1)-1
+					return steps > 0
+				})
+			}
+			if node.IsDirectory || node.Seq > after {
+				met[file] = true
+			}
+			return steps > 0
+		}
+	}
+	directories = []uint64{wire.RootDirectory}
+	for name := range bytes.SplitSeq(path, []byte("/")) {
+		above := directories
+		directories = nil
+		clear(met) // A directory may have been at several depths.
+		for _, directory := range above {
+			for _, file := range v.everNamed(&wire.Place{Directory: directory, Name: name}) {
+				visit(true)(file)
+			}
+		}
+	}
+	for ; len(directories) > 0 && steps > 0; directories = directories[1:] {
+		in := directories[0]
+		_ = v.filesAt(v.namesKey(in), visit(true)) && v.filesAt(v.table(graveTag).Number(in), visit(false)) && v.filesAt(v.table(departureTag).Number(in), visit(false))
+	}
+	slices.Sort(positions)
+	return slices.Compact(positions), steps > 0
 }
 
 // shares divides the work of planning, for its progress: one is the first look, two the files' chains, and one their order.
