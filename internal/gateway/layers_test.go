@@ -3,6 +3,7 @@ package gateway_test
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -21,6 +22,7 @@ import (
 	"vouch/internal/rpc"
 	"vouch/internal/rpc/rpctest"
 	"vouch/internal/splice"
+	"vouch/internal/testbed/known"
 	"vouch/internal/wire"
 )
 
@@ -319,6 +321,40 @@ func TestAPurgeLeavesNoOverwrittenBytesBeneathACopy(t *testing.T) {
 		cleaned.become(appended(cleaned.text(), 1000))
 		c.requireOnlyWhatIsKept(cleaned.texts...)
 		require.False(t, c.stores(c.blockServers(), wire.Sum(file.texts[0])))
+	})
+}
+
+func TestDroppedHistoryLeavesNoOverwrittenBytes(t *testing.T) {
+	rpctest.Simulate(t, func(t *testing.T) {
+		c := startGateways(t, 1, gateway.Limits{})
+		file := c.join("writer", wire.Permission_WRITE, 0).beginFile(random(editedSize))
+		file.become(overwritten(file.text(), 100, 1000))
+		c.dropHistory()
+		c.requireOnlyWhatIsKept(file.text())
+		var fault error
+		if c.stores(c.blockServers(), wire.Sum(file.texts[0])) {
+			fault = errors.New("they remain beneath the current block")
+		}
+		known.Fails(t, "remain beneath", fault)
+	})
+}
+
+func TestAnInsertionTakesLittleRoomOnTheServers(t *testing.T) {
+	rpctest.Simulate(t, func(t *testing.T) {
+		c := startGateways(t, 1, gateway.Limits{})
+		file := c.join("writer", wire.Permission_WRITE, 0).beginFile(random(editedSize))
+		old, title := wire.Sum(file.text()), random(10)
+		text := slices.Concat(title, file.text())
+		hash := wire.Sum(text)
+		require.NoError(t, file.PutSplice(c.ctx, &wire.PutSpliceRequest{Folder: c.folder, Splice: &wire.Splice{
+			Hash: hash[:], Data: title, Sources: []*wire.SpliceSource{{Hash: old[:]}}, Stretches: []*wire.Stretch{{Length: 10}, {Source: 1, Length: editedSize}},
+		}}))
+		file.requireTaken(&wire.CommitRequest{Ops: []*wire.Op{file.write(text)}, Uploaded: []uint32{0}})
+		var fault error
+		if c.storedBytes() > 2*editedSize {
+			fault = errors.New("its block is stored whole")
+		}
+		known.Fails(t, "stored whole", fault)
 	})
 }
 

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"vouch/internal/sim/faultdisk"
+	"vouch/internal/testbed/known"
 	"vouch/internal/wire"
 )
 
@@ -218,5 +219,22 @@ func TestEqualSmallFilesTravelOnce(t *testing.T) {
 		require.EqualValues(t, len(texts), reader.fetched.Load())
 		require.EqualValues(t, len(texts), away.fetched.Load())
 		requireSame(writer, reader, away)
+	})
+}
+
+func TestALaterCopyOfASmallFileDoesNotTravel(t *testing.T) {
+	inBubble(t, func(t *testing.T, s *servers) {
+		writer, text := s.join("writer"), noise(1, 100<<10)
+		writer.write("original", text)
+		writer.wait()
+		time.Sleep(time.Hour)
+		before := writer.sent.Load()
+		writer.write("copy", text)
+		writer.wait()
+		var fault error
+		if sent := writer.sent.Load() - before; sent > int64(len(text)) {
+			fault = fmt.Errorf("it travelled again, in %d bytes", sent)
+		}
+		known.Fails(t, "travelled again", fault)
 	})
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"vouch/internal/meta/folder/undo"
+	"vouch/internal/testbed/known"
 	"vouch/internal/wire"
 )
 
@@ -35,4 +36,18 @@ func TestAQuestionAboutLittleIsAnsweredWithLittle(t *testing.T) {
 
 	touched := view{w.View(), testFolder}.touchedIn(undo.Scope{}, []byte("notes"), Effort{Files: 3, Revisions: 1000})
 	require.Len(t, touched.files, 3, "the file and both directories")
+}
+
+// A device asks so after a lost index, about a file that is torn to nothing.
+func TestAQuestionAboutAnEmptyFileIsAnsweredWithLittle(t *testing.T) {
+	w := newWorld(t)
+	for i := range 50 {
+		w.put(fmt.Sprint(i), "frame")
+	}
+	reply, err := History(w.View(), &wire.HistoryRequest{Folder: testFolder, Sought: [][]byte{nil}})
+	require.NoError(t, err)
+	if len(reply.Revisions) > 0 {
+		err = fmt.Errorf("%d unrelated revisions came", len(reply.Revisions))
+	}
+	known.Fails(t, "unrelated revisions", err)
 }
