@@ -16,7 +16,7 @@ Sending more devices to snapshots exposed another long hold: every deletion and 
 
 Large folders are now joined by [names on demand](names-on-demand.md).
 
-## Left
+A tree that replaced another of its name was still placed in one hold: 8,003 entries in the test, and now at most 512. I guessed that the cause was the cascade from its top, and deferring that gained nothing alone.
+The new top had taken in the old one's files, all at once, as soon as that was known to be deleted. So what has gone is now cleared away first.
 
-- A tree that replaces another under the same name waits for the old one to go, and is then placed at once.
-- Each tidying still visits all of a file's queued saves, every few seconds.
+Each tidying still visits all of a file's queued saves, every few seconds. That is left: behind 15,000 a save costs 1.6 times the first, and the queue's memory is bounded.

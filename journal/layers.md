@@ -36,6 +36,8 @@ Fewer merges need more layers, and each is a request for every cold read and 36 
 - **A gateway of the last release cannot read one.** None is made until every gateway has answered, or the shard has one already.
 - **A block that goes ahead of its commit is known only to its gateway.** If commits went to another, the device would send it for ever. After four tries it is stored whole.
 - **A base keeps what was overwritten.** Someone who cleans a file, copies it and purges the original would leave the secret beneath the copy. A purge first stores such copies whole.
+  It first did so for every block on a shared source, so purging a copy of a log of 2 MiB stored 120 MiB. A source that a staying file's history shows in full is now spared.
+  The rows' own mark of sharing could not decide that, since it outlasts the file that shared.
   Doing that for dropped history too would rewrite a whole disk image to free nothing, so it is a stated limit.
 - **No device has a base or a layer under its own hash.** When one is lost, gateways ask for the current blocks that rest on it. One that a device sends again is made whole at once, or its copies would be collected.
 - **No server checks a layered block against its hash.** The gateway applies the layer that it has hashed, and checks that, so a flipped bit cannot become the truth.
@@ -46,7 +48,7 @@ Fewer merges need more layers, and each is a request for every cold read and 36 
 ## Left
 
 - An insertion or a removal shifts the bytes after it, so its blocks are stored whole.
-- A part of a layered block costs its gateway a read of all of it.
+- The first part of a layered block costs its gateway a read of all of it, which then serves for ten seconds.
 - Dropping history leaves overwritten bytes in a base that a current block rests on.
 - Collection's simulation makes no layered blocks. Their races with it are staged in the gateway's tests instead.
 - `backups verify` names no file for a damaged layer.

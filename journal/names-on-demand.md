@@ -31,7 +31,7 @@ but there is one way to fill a directory, and pins need it anyway.
 | A rename to an ignored name, which keeps the files here and deletes them there | It lists all beneath first |
 | Stale programs | A listed file is dated by its revision, or by the joining. Dated by its listing, it seemed to have arrived during every save by rename |
 | Watchers, the kernel, directories' times | A listed file is no news |
-| A rebuild, and a restore of the servers | They take the whole list, since any file may be evidence |
+| A rebuild, and a restore of the servers | They took the whole list, since any file may be evidence. See [returning](#returning) |
 | Telling this device's work from that of an earlier holder of its name | **Found by running all the core's tests with every member sparse:** only a snapshot was expected to bring old revisions. A replacement laptop sent a stolen one's damage again after a restore |
 | Judging a snapshot against what the device knows | **Found by reading, after this had landed:** a file that it had never asked about counted as a contradiction once its position had expired, and as a lost deletion after a restore. Both were false alarms |
 
@@ -39,6 +39,39 @@ That run found only its one, since most of those tests join an empty folder. `Te
 In 500 seeds it found one fault: a directory that was deleted while it was being asked about gave `EIO`, and not `ENOENT`.
 
 **A wrong guess:** that listed files could be downloaded as ever. Listing 22,000 names to open one then fetched 22,000 files.
+
+## Returning
+
+A device read all the log that it had missed, if only to drop it. An expired position cost every page of a snapshot, and a restore or a lost index kept them all.
+
+| Option | Verdict |
+|---|---|
+| Forget every name, and join again | Not built. Pins, unsent work and all that is offline hang on entries |
+| The shard filters a snapshot by the device's directories | Not built. It would still scan every node, and a request would have to carry all that is known |
+| The shard says how far behind the device is | Not built. It saves one page of the log, and needs a word in each subscription |
+| **The device makes its own snapshot, of questions as of one position** | Chosen. All that judges a snapshot is unchanged, since it still sees pages |
+
+Such a *narrow* snapshot has the listed directories, each known file by its id, whatever else has a known name, what queued ops may have become, and the way to all of those.
+After a restore it adds each file that the device has worked on, since a deletion leaves no entry. After a lost index it adds the pins, and the rebuild then asks about each path on the disk.
+The device turns to one once it has read more of the log than it has names, as one rents skis until that has cost their price.
+A large folder's first page is now empty: it had 4,096 revisions that nobody wanted, and cost the shard a scan of 262,144 nodes.
+
+## What a second tester found
+
+`TestNamesOnDemandChangeNoOutcome` plays one story twice, with and without names on demand, through outages, restarts, dropped history, lost and old indexes, and restores, and compares every answer.
+A script then did about fifty things on real mounts, with the thresholds scaled down. No bytes were lost, and no name was wrongly absent.
+
+| Fault | Found by | Now |
+|---|---|---|
+| A colleague's rename over an unknown file passed for a deletion, so a queued move of the directory brought back a duplicate | The twin story | Overwrites are noted for the whole log |
+| A queued move brought back only the known files of a tree that a colleague had deleted | Reading, after the first | Those directories are listed before the deletions are applied |
+| A pin that passed to a replacing tree listed nothing, so it was absent offline | Reading | The paths where pins wait are asked for |
+| `sed -i` of a pinned file failed offline, and `ls` above it gave `EIO` | Real mounts | The directories above a pin are listed |
+| Any `pin` downloaded every file whose name was known | Real mounts | Refilling leaves such a folder's unpinned files |
+| `vouch locks` gave `shared/z.psd` for `shared/t9/d1/z.psd` | Real mounts | It asks for the way. `status` writes `...` for what it does not know |
+| `vouch conflicts` listed none, in silence | Real mounts | It says what it covers, and `status` names the folder |
+
+Of 400 seeds one still differs, by the third limit below. The story does not compare the device's own quarantine, which has only what it had downloaded.
 
 ## Measured
 
@@ -58,7 +91,11 @@ At a load of 200, 100,000 files gave their first in 1.3 s, with a longest save o
 
 ## Left
 
-- A returning device reads every revision that it missed, if only to drop it, unless that is over twice the folder.
-- A lost index, or servers that have gone back, cost the whole list and its memory. So does a `find` over the folder: no name is forgotten again.
+- A return still reads one page of the log, up to 1 MiB.
+- A `find` over the folder costs the whole list and its memory: no name is forgotten again. So does following a folder from when it was small.
+- If a tree is deleted, and its history dropped, while a move of it is queued, only its known files come back.
+- Offline, no new name can be made in a directory of over 512 names that was never listed, so neither can a save by rename. A pin mends that.
+- A move above a lock in an unknown directory is undone afterwards, with a notice, and not refused.
+- After a lost index, an unpinned file that a colleague has moved meanwhile is fetched again.
 - A listing waits for all of its directory, since the device lists in another order than the servers.
 - `vouch watch` that begins offline misses changes in directories that it has yet to list.

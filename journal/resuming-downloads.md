@@ -78,7 +78,21 @@ Three sets of 150 files of 4 KiB cost 1.25 times one set going up, with their op
 Its servers answered every fetch with a whole block, so no fetched patch had met a fault. They now answer as a gateway does. A power cut or a failing disk at each of
 about 60 operations of a resumed or a patched download, with and without an outage before, broke no promise.
 
+Coverage later showed what those really reach. The tests of each crash point do resume and patch. The seeded campaign's slice never resumed a download, and nothing reached scattered edits in place, which need over eight blocks.
+`vouch-sim campaign --only transfer` now does both, with power cuts, kills and failing disks. 2,042 faults broke no promise. They are a list of their own, since they are slow, and a longer main list would change every recorded seed.
+
+## A link that never carries a block
+
+| Option | Verdict |
+|---|---|
+| Always fetch in parts | Not built. Parts pass the gateway's cache, are not compressed, and are 64 times the requests |
+| Keep the bytes of a reply that was cut short | Not built. The transport would have to hand over half a frame, and nothing would prove it |
+| Parts after one loss, as for uploads | Not built. A gateway's crash would send all its devices to the block servers |
+| **Parts after two losses with no block between, until five minutes pass without one** | Chosen |
+
+One block comes at a time, in proven parts of 64 KiB, eight at once. Four unfinished blocks are kept in memory, so they outlast a long outage but not a restart.
+
 ## Left
 
-- Blocks in flight are lost, up to eight. A link that never carries one whole still gets nothing.
+- An outage loses the blocks in flight, up to eight, unless they are coming in parts. A block that only the vault or a member has still comes whole.
 - A copy of a small file travels again after a restart or ten quiet minutes, if it is under 1 KiB, or, going up, if a colleague made the original.
