@@ -50,5 +50,4 @@ Fewer merges need more layers, and each is a request for every cold read and 36 
 - An insertion or a removal shifts the bytes after it, so its blocks are stored whole.
 - The first part of a layered block costs its gateway a read of all of it, which then serves for ten seconds.
 - Dropping history leaves overwritten bytes in a base that a current block rests on.
-- Collection's simulation makes no layered blocks. Their races with it are staged in the gateway's tests instead.
 - `backups verify` names no file for a damaged layer.
