@@ -13,7 +13,6 @@ Each is one run on a shared machine.
 For the rewind, reading each file's chain from its index needs no second pass, but turns a scan into a lookup for each revision.
 
 **Left.** A file that is torn to nothing has no blocks to name, so it still reads the history, as do nameless bodies after the loss of both index and journal.
-A rewind's time still goes by all revisions since its moment.
 
 ## A path costs what it has
 

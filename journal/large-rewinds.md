@@ -33,11 +33,19 @@ ops have ids, and each holds only while its file is as the list showed it. A com
 | 32 quiet cores of an AMD EPYC | 8.9, 9.7, 9.5 s | 28, 30, 30 s | 511, 521, 564 MiB | 1.6, 1.7, 1.7 s |
 | Ten cores, at a load of up to 260 | 14.8, 13.4 s | 40, 39 s | 413, 371 MiB | 1.9, 1.9 s |
 | A session later, with `heap.Tighten`: three at once on 32 cores, at a load of 22 to 42, with data in memory | 10.9, 11.0, 11.3 s | 30, 30, 31 s | 637, 641, 661 MiB | 1.7, 1.8, 1.8 s |
+| The same build, three at once on 32 quiet cores | 12.0, 12.5, 12.3 s | 37, 39, 38 s | 645, 641, 640 MiB | 2.4, 2.3, 2.3 s |
+| Just after it, tightened for as long as the plan is kept, and walking a directory | 11.1, 10.8, 10.7 s | 35, 34, 34 s | 346, 393, 373 MiB | 0.01 s each |
 
-So the goal for memory is missed, by up to 32%. The plan itself is under 200 MiB, and the rest is probably the collector's headroom, which was not profiled.
-**Collecting sooner while planning has shown no gain.** The last row is worse, though no run without it was made beside it. It ends before the pages are read, so the peak may come then.
-Find when the peak is. Then hold `heap.Tighten` for as long as the plan, or delete it.
+`heap.Tighten` seemed to gain nothing, and was nearly deleted. The collector's trace showed that it did work: the heap stayed under 430 MB while planning, and reached 648 once the pages were read, after it had ended.
+The server has 150 MB live before, and the plan adds 150. It now lasts as long as the plan. It also keeps the room for garbage that there was, where it took a third of the live heap, which made a large server collect three times as often for a small plan.
+
 The last release, run in turn with the first row, never got to the end within the 130 s allowed. About 90 s of that go on making the files, so it gave no figure. Ten million were not run.
+
+## One directory
+
+Its rewind scanned the folder's whole log since its time, and queued as a heavy one in any busy folder. The first look now walks the names, graves and departures of whatever has had the path, and gives up for the scan once that would be cheaper.
+Only the scan can tell which times to believe after the clocks have gone back, so it is kept for that case. I expected to need a new field for it, but the folder's peak already says so.
+The scan is the walk's oracle. Of 300 seeds one differed, in a cycle of directories whose cut path matched by accident.
 
 ## Checking it
 
@@ -49,4 +57,4 @@ Steps are now listed by directory and then by name, which spares building a mill
 ## Left
 
 - Memory is small for each file, and not constant. Hence the limit of ten million, and two large plans at a time.
-- A directory's rewind still scans every revision since its time.
+- A directory's rewind by a device that did nothing still scans the log, to say so.

@@ -75,18 +75,24 @@ Of 400 seeds one still differs, by the third limit below. The story does not com
 
 ## Measured
 
-`go run ./test/featurebench -files 2010000 -joins 3`, on 32 shared cores at a load of about 45, with all data in memory. A tenth of the files are in one directory.
+`go run ./test/featurebench -files 5000000 -joins 3`, on 32 quiet cores of an AMD EPYC, with all data in memory. A tenth of the files are in one directory.
+Each of three devices joins, misses a million new files, returns, and then starts without its index.
 
-| Measure | Goal | Three joinings |
-|---|---|---|
-| The first file | 5 s | 0.41, 0.44, 0.44 s |
-| Then one of the wide directory | | 28, 27, 32 ms |
-| The longest save in another folder | 100 ms | 8, 8, 11 ms |
-| The device's peak | 500 MiB | 72, 76, 77 MiB |
+| | Goal | Joining | Returning | A lost index |
+|---|---|---|---|---|
+| The first file | 5 s | 0.35, 0.37, 0.37 s | | |
+| The longest save in another folder | 100 ms | 33, 17, 19 ms | | |
+| The device's peak | 500 MiB | 72, 71, 69 MiB | 83, 78, 77 | 82, 83, 82 |
+| In sync | Twice a new member's | 0.46, 0.48, 0.48 s | 0.24, 0.22, 0.15 | 0.18, 0.16, 0.16 |
+| Processor | The same | 173, 229, 225 ms | 244, 109, 62 | 228, 195, 197 |
+| Read, from disk and network | The same | 292, 308, 294 KiB | 1,420, 1,406, 1,379 | 347, 362, 290 |
 
-**Five million were not run,** nor ten times that: the servers need about 1.8 GB for each million, which was over this machine's allowance. They take the same path as any folder above `listing.WholeFiles`.
+A joining's processor time includes the saves that are made beside it, so it flatters the others. **In bytes a return is 4.7 times a joining.** The difference is the one page of the log, and does not grow with the absence:
+with 2,010,000 files and 402,000 missed, the figures were 292 and 1,383 KiB. A restore was not timed; a test counts the names that it takes.
 
-Up to that size, a device with room for the files lists and fetches them all, and the last two goals do not hold.
+**Fifty million were not run.** Five million take 206 s to make, and the servers 1.8 GB for each million. Nothing above changed between two million and five.
+
+Up to `listing.WholeFiles`, a device with room for the files lists and fetches them all, and the goals for other saves and for memory do not hold.
 At a load of 200, 100,000 files gave their first in 1.3 s, with a longest save of about 1 s and a peak of 354 to 381 MiB. A run of 1.1 million was ended after two and a half minutes, with 970,000 still to fetch.
 
 ## Left
