@@ -91,6 +91,7 @@ Coverage later showed what those really reach. The tests of each crash point do 
 | **Parts after two losses with no block between, until five minutes pass without one** | Chosen |
 
 One block comes at a time, in proven parts of 64 KiB, eight at once. Four unfinished blocks are kept in memory, so they outlast a long outage but not a restart.
+On real programs, at 4 Mbit with a reset every 6 s, nothing of 9 MiB had come after 16 resets and 39.6 MiB. Now it came after five, in 14.6 MiB, of which the first two tries wasted about 5. Each is one run.
 
 ## Left
 
