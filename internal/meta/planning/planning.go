@@ -160,7 +160,7 @@ func (j *Jobs) plan(ctx context.Context, shard Shard, request *wire.RewindReques
 		return nil, err
 	}
 	defer leave()
-	heap.Tighten(ctx) // For as long as the plan is kept, since reading its pages makes the most garbage.
+	heap.Tighten(ctx)              // For as long as the plan is kept, since reading its pages makes the most garbage.
 	cores := runtime.GOMAXPROCS(0) // A large server gives each plan a quarter.
 	if err = within(folder.Effort{Files: MaxFiles, Revisions: math.MaxUint64, Workers: max(min(4, cores/2), min(8, cores/4))}); errors.Is(err, folder.ErrTooLarge) {
 		err = rpc.Errorf(rpc.Invalid, "over %s files have changed since then, and one rewind takes no more: rewind a directory at a time", humanize.Comma(MaxFiles))

@@ -22,7 +22,7 @@ const officeSaveTime = 10 * time.Second
 
 type office struct {
 	finishing map[tree.Key][]*keeping // Saves whose programs may still be at work on the name.
-	kept      *atomic.Int64           // How many those are, for reading without the lock.
+	keptNames *atomic.Int64           // How many those are, for reading without the lock.
 	saving    map[officeSave]time.Time
 }
 
@@ -62,9 +62,9 @@ func (j *Judge) keepName(e tree.File, program *seen.Program) {
 	ctx, end := context.WithCancel(j.core.Context())
 	kept := &keeping{time.Now().Add(patience), end, make(chan struct{})}
 	j.finishing[k] = append(j.finishing[k], kept)
-	j.office.kept.Add(1)
+	j.keptNames.Add(1)
 	j.core.Spawn(func() {
-		defer j.office.kept.Add(-1)
+		defer j.keptNames.Add(-1)
 		defer close(kept.ended)
 		defer end()
 		var waited time.Duration
@@ -84,7 +84,7 @@ func (j *Judge) keepName(e tree.File, program *seen.Program) {
 // YieldNames runs before an update is learnt, since any of its changes may be a marker.
 // It returns once no save that has lost keeps the winner from its name. The core is not locked.
 func (j *Judge) YieldNames(update *wire.Update) {
-	if j.office.kept.Load() == 0 {
+	if j.keptNames.Load() == 0 {
 		return
 	}
 	var ahead []*keeping
