@@ -147,8 +147,9 @@ func (r *Report) WriteText(out io.Writer) error {
 	line("Saves on their way: %d uncommitted and %d unread halfway, %d and %d at the end", middle.Uncommitted, middle.Unread, end.Uncommitted, end.Unread)
 	line("Deliveries over 10 s after acknowledgment: %d unheard of, %d small and %d large unreadable, %d excused, %d on starved devices that said so",
 		r.Late.News, r.Late.Small, r.Late.Large, r.Late.Excused, r.Late.Confessed)
-	if r.Late.Returning > 0 {
-		line("Of those that broke the promise, %d were on devices that were catching up after an outage of their own", r.Late.Returning)
+	if l := r.Late; l.News+l.Small+l.Large > 0 {
+		line("Of those that broke the promise, %d were on devices catching up after their own outage, %d on starved ones, and %d on others",
+			l.Returning, l.Starved, l.News+l.Small+l.Large-l.Returning-l.Starved)
 	}
 	line("%d conflict copies, %d saves dropped, %d failed, %d set aside", r.ConflictCopies, r.Dropped, r.Failed, r.SetAside)
 	if b := r.Blocks; b != nil {
