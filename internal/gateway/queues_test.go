@@ -214,3 +214,25 @@ func TestFetchesThatWaitForTheirOwnConnectionHoldNoRoom(t *testing.T) {
 		require.NoError(t, fetching.Wait())
 	})
 }
+
+func TestManyOfAConnectionsSmallFilesAreReadAtOnce(t *testing.T) {
+	rpctest.Simulate(t, func(t *testing.T) {
+		const files, size = 40, 8 << 10
+		c := startCluster(t, gateway.Limits{})
+		require.NoError(t, saveMany(files, size, c.join("author", wire.Permission_WRITE, 0)).Wait())
+		reader := c.join("reader", wire.Permission_READ, 1)
+		revisions := reader.hears(files)
+		c.stallBlockServers(1)
+		var fetching errgroup.Group
+		for _, revision := range revisions {
+			fetching.Go(func() error {
+				_, err := reader.Fetch(c.ctx, c.folder, revision.Content.BlockHash(0), size)
+				return err
+			})
+		}
+		time.Sleep(100 * time.Millisecond)
+		require.GreaterOrEqual(t, c.gateways[1].count("undelivered_bytes"), files*size)
+		c.gateways[1].upstream.stalled.Store(nil)
+		require.NoError(t, fetching.Wait())
+	})
+}
