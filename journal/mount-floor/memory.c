@@ -7,6 +7,7 @@
 // noopen     declines OPEN               noxattr    declines extended attributes
 // negative   absent names are cached     writeback  the write-back cache
 // noperm     no default_permissions      noplus     READDIRPLUS is declined
+// late=N     spins for N microseconds before each answer
 #define _GNU_SOURCE
 #include <errno.h>
 #include <fcntl.h>
@@ -17,6 +18,7 @@
 #include <string.h>
 #include <sys/mount.h>
 #include <sys/stat.h>
+#include <time.h>
 #include <unistd.h>
 
 enum { ROOM = (1 << 20) + 4096, KEPT = 32 << 20, NODES = 1 << 21, BUCKETS = 1 << 20 };
@@ -151,10 +153,16 @@ static int answer(struct fuse_in_header *in, void *args, void *out) {
   return -ENOSYS;
 }
 
+static long now(void) {
+  struct timespec t;
+  return clock_gettime(CLOCK_MONOTONIC, &t), t.tv_sec * 1000000000 + t.tv_nsec;
+}
+
 int main(int argc, char **args) {
   options = args[2], nodes = calloc(NODES, sizeof *nodes), listed = calloc(NODES, sizeof *listed), nodes[1].mode = 040755;
   noflush = !!strstr(options, "noflush"), noopen = !!strstr(options, "noopen"), noxattr = !!strstr(options, "noxattr");
   negative = !!strstr(options, "negative"), writeback = !!strstr(options, "writeback");
+  long late = strstr(options, "late=") ? 1000 * atol(strstr(options, "late=") + 5) : 0;
   int device = open("/dev/fuse", O_RDWR | (strstr(options, "sleep") ? 0 : O_NONBLOCK));
   char flags[99], *request = malloc(ROOM);
   struct fuse_out_header *reply = malloc(4 * ROOM);
@@ -167,6 +175,7 @@ int main(int argc, char **args) {
     if (asked[in->opcode & 63]++, in->opcode == FUSE_FORGET || in->opcode == FUSE_BATCH_FORGET || in->opcode == FUSE_INTERRUPT) continue;
     int n = answer(in, in + 1, reply + 1);
     if ((n > length ? n : length) > largest[in->opcode & 63]) largest[in->opcode & 63] = n > length ? n : length;
+    for (long until = late ? now() + late : 0; until && now() < until;) continue;
     *reply = (struct fuse_out_header){16 + (n > 0 ? n : 0), n < 0 ? n : 0, in->unique};
     if (write(device, reply, reply->len) < 0 && errno == ENODEV) break;
   }

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"sync"
 	"time"
+	"weak"
 
 	"vouch/internal/wire"
 )
@@ -37,7 +38,12 @@ func (b *Blocks) Put(key wire.BlockKey, number uint64) {
 		b.all = [2]map[uint64]uint64{{}, b.all[0]}
 	}
 	if b.all[0][short(key)] = number; b.idle == nil {
-		b.idle = time.AfterFunc(idleFor, b.forget)
+		later := weak.Make(b) // The timer must not keep a stopped device in memory.
+		b.idle = time.AfterFunc(idleFor, func() {
+			if b := later.Value(); b != nil {
+				b.forget()
+			}
+		})
 	}
 	b.idle.Reset(idleFor)
 }
