@@ -176,6 +176,11 @@ func (j *Judge) recordSave(program *seen.Program, replaced seen.Target, e tree.F
 	if program.Save(replaced, saved); e.Saved.GetContent().GetSize() > 0 {
 		program.Compose(saved)
 	}
+	if e.Unsent.GetParent() != nil { // Any other writer has known its path since it began.
+		for _, path := range j.formerPathsTo(e.Folder, j.core.InodeOf(e.Key), e.Place, program) {
+			program.MayHaveSaved(path, saved)
+		}
+	}
 	j.letSaveFinish(e, program)
 }
 

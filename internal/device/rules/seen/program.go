@@ -182,6 +182,14 @@ func (p *Program) MayHaveRead(path uint64, t Target) {
 	}
 }
 
+// MayHaveSaved is the same for a save, whose file was moved while p wrote it.
+func (p *Program) MayHaveSaved(path uint64, t Target) {
+	t.Path = path
+	if informant, _ := p.informant(Target{Path: path}); (informant == nil || informant == p.source) && !p.isShell() {
+		p.put(t, recordOf(t, p.Known(t).Source))
+	}
+}
+
 // Glance records that p has read the start of a target on which it is stale.
 func (p *Program) Glance(t Target) {
 	r := p.Known(t)
