@@ -72,3 +72,14 @@ Another model, which had written none of them, read these changes too, apart fro
 
 Admission's model now caps what a gateway sees in every test, so the marked test of a flood is part of the general one. It passes there, while the product's miss stays listed with no test.
 `requireUsage` takes either of two exact answers. The rig's `errOffline` ends a follower only when its question met no network. `TestAMemberHandsBackWhatARestoreForgot` names the same devices through their circle. The rig of shares keeps notes across a restart, as a host does.
+
+## The queue's real clock, and lengths in questions
+
+A model that had written neither change read both.
+
+| Change | Verdict |
+|---|---|
+| `queueTests` names in full the gateway's tests that also run on the real clock | As strict. They are the three that the old pattern matched at `290fff5c`, and none compares a measured time, though one bounds the gateway's count of seconds held. The fourth, `TestFrozenMembersCostOnlyThemselves`, came later and keeps its 75 ms on the simulated clock. If one of the three is renamed it drops out in silence, as it did before |
+| `MissingRequest`s in the gateway's tests carry lengths | As strict, with one more case: none is refused. Each length is its block's, and no assertion changed. "Ragged hashes" has a length, so it is still refused for its hash. Both senders of the sixth and seventh releases give lengths |
+
+`cmd/vouch/early` would clash with `heap.Tighten` if that began before the first collection: it would save 400%, and restore that for good. Only a metadata server calls it, and three had each collected within 0.1 s of starting. A client's or a gateway's own percentage can be overwritten once, until its next collection.

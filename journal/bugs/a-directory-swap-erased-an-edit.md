@@ -23,6 +23,25 @@ For an hour, deleting a file beneath the old one is undone once if it is a colle
 - **Wrong at first:** dating a directory by its ctime, which `mkdir` does not store and `chmod` moves. Its time of arrival would have made its files look new to programs that had searched for them.
 - **Test:** `TestADirectorySwapSparesWhatItsSuccessorNeverHad`.
 
+## A renumbering looks the same
+
+Another model ran ordinary work beside the last release. `mv 20 30; mv 10 20` makes `10` the successor of `30`, however old both are, and so does trading two names.
+For an hour `rm 30/x` was then undone, `gzip 30/x` left both files, and a worker's finished job came back from a spool whose replacement had a `.keep`. The release let all of those stand.
+
+**Fix:** a command that names only that file deletes it, since its directory is not being cleared away.
+
+| Weighed | Why not |
+|---|---|
+| Spare files only from a program that has listed the directory | The kernel keeps listings, so we do not hear of most |
+| Bring them back only when the directory itself goes | It is exact, but needs a stored list of deletions that ends by time. Not built |
+| Excuse any file that the command names | `rm site.old/*` names them all |
+| Undo the rule | A needless return is told, and costs a second deletion. A swap lost an edit in silence |
+
+- **Wrong at first:** comparing whole paths. A user's client cannot see a hidden program's working directory, so it failed with `-as-user`.
+- **Cost:** a swap loses the edit again if the old files are deleted one to a command, as by `find -exec rm {} \;`, or by a wildcard that matches only that file.
+- **Left:** `rm 30/x 30/y`, and a program that is not given the name, such as a file manager.
+- **Test:** `TestARenumberedDirectoryIsNotTakenForOneThatIsSwappedOut`, which is marked for the first of those.
+
 ## Still open
 
 - **Deleting first,** as in `rm -r site; mv site.new site`, by another job than the one that copied. Nothing has shown a successor when the deletion leaves. Letting any old copy undo any deletion would bring back what people delete after a backup.

@@ -20,3 +20,18 @@
 - **A failed lookup or listing now counts as a failed read does,** until that program gets an answer there. A fork takes on its parent's failures. A child that runs another program does not, or one failed thumbnail in a file manager would hold the work of every editor that it starts.
 - **Left:** a batch whose outputs are not called after its inputs is still held. So is a program whose second try the kernel answers from a listing or a directory that another program has fetched.
 - **Tests:** `TestWhatAProgramSavesWithoutAFileThatItCouldNotReadIsHeld`, `TestAReadOnDemandWaitsOutAnOutage`, and those in `skipped_test.go`.
+
+## Tested by another model
+
+These synced unmarked, the first three on real mounts:
+
+| Case | Cause | Rule now |
+|---|---|---|
+| One Blender renders two scenes, which link an unreadable library that lies beside them. The second passed for a batch's output | Only the first failure was heard, and dated | An input must follow the file's last failure |
+| A program opens its scene again after the failure | Only the latest opening counted | No input of that directory from before the failure may be in the output's name, unless it is only part of the source's, as `a` is of `a_2` |
+| `0001-0004.bin` is made of four frames, less one | It is called after the last | The same |
+| A renderer has read a texture, a colleague replaces that, and the second reading fails. Nothing was held | A stale program's failure was not recorded, since its record keeps what it knew | It gets a second record, until it has read the file to its end |
+
+- **Still syncing:** a loop, a pool of forks, and a loop that opens its output first, as root and as a user.
+- **Cost:** a batch of up to 64 files that looks at all before it converts any has those ahead of the unreadable one held.
+- **Left:** past 64 inputs the first frame is forgotten, so a long film passes. Asking that an output be begun after the failure would not catch one that is written at the end.

@@ -3,6 +3,7 @@ package apps
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 
@@ -60,4 +61,36 @@ func TestAJobDeletesOnlyWhatItHasCopiedWhereverItHasMovedThat(t *testing.T) {
 		}
 		assert.Equal(t, job.isKept, isKept, job)
 	}
+}
+
+func TestARenumberedDirectoryIsNotTakenForOneThatIsSwappedOut(t *testing.T) {
+	bed, a, b := pair(t)
+	const renumber = "mv 20 30; mv 10 20; "
+	jobs := map[string]string{
+		"deleted":    renumber + "rm 30/x",
+		"inside":     renumber + "cd 30; rm x",
+		"compressed": renumber + "gzip 30/x",
+		"moved":      renumber + "mv 30/x $OUTSIDE",
+		"traded":     renumber + "mv 30 10; rm 10/x",
+		"several":    renumber + "rm 30/x 30/y",
+		"swapped":    renumber + "rm -r 30",
+		"emptied":    renumber + "rm 30/*; rmdir 30",
+	}
+	for name := range jobs {
+		sh(t, a, "mkdir "+name+"; cd "+name+"; mkdir 20 10; echo mine | tee 20/scene >10/scene")
+	}
+	bed.Sync()
+	sh(t, b, "for d in */20; do echo theirs >$d/x; echo theirs too >$d/y; done")
+	bed.Sync()
+	for name, job := range jobs {
+		sh(t, a, "cd "+name+"; "+job)
+	}
+	bed.Sync()
+	kept := strings.Fields(sh(t, b, "find * -name x | cut -d/ -f1 | sort"))
+	var fault error
+	if i := slices.Index(kept, "several"); i >= 0 {
+		kept, fault = slices.Delete(kept, i, i+1), errors.New("files that were deleted together came back")
+	}
+	require.Equal(t, []string{"emptied", "swapped"}, kept)
+	known.Fails(t, "came back", fault)
 }

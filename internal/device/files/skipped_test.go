@@ -1,6 +1,7 @@
 package files_test
 
 import (
+	"fmt"
 	"os"
 	"strings"
 	"syscall"
@@ -23,12 +24,16 @@ func TestABatchSkipsAnUnreadableFileAndARenderDoesNot(t *testing.T) {
 		"that lacks its watermark":   "x more/e.png;r in/a.png;w a.jpg!;r in/c.png;t c.jpg!",
 		"that lacks a second input":  "x in/b.png;r in/b.txt;w b.jpg!;r in/c.png;w c.jpg?",
 		"a render":                   "r shot.blend;r in/a.png;x in/b.png;r in/c.png;w shot.png!;w 0001.png!;w cache!",
+		"whose scenes share a file":  "r in/a.png;x in/b.png;w a.jpg!;r in/c.png;x in/b.png;w c.jpg!",
+		"that opens its scene again": "r in/a.png;x in/b.png;r in/a.png;w a.jpg!",
+		"a film of a range":          "r in/a.png;x in/b.png;r in/c.png;w a-c.mp4!",
+		"a batch of similar names":   "r in/a.png;w a.jpg;x in/b.png;r in/a_2.png;w a_2.jpg;r more/a.png;w a.webp",
 		"that converts its textures": "r shot.blend;r in/a.png;w a.tx;x in/b.png;w shot.png!",
 	} {
 		t.Run(name, func(t *testing.T) {
 			inBubble(t, func(t *testing.T, s *servers) {
 				a, b := s.join("a"), s.join("b")
-				b.play("md in;md more;w in/a.png;w in/b.png;w in/b.txt;w in/c.png;w in/d.gif;w more/e.png;w shot.blend")
+				b.play("md in;md more;w in/a.png;w in/b.png;w in/b.txt;w in/c.png;w in/d.gif;w in/a_2.png;w more/a.png;w more/e.png;w shot.blend")
 				settle(b, a)
 				program, want := a.as(newEditor()), map[string]string{}
 				for step := range strings.SplitSeq(steps, ";") {
@@ -53,6 +58,45 @@ func TestABatchSkipsAnUnreadableFileAndARenderDoesNot(t *testing.T) {
 					require.Equal(t, state, a.state(name), name)
 				}
 			})
+		})
+	}
+}
+
+func TestALongFilmThatLacksAFrameIsHeldThoughItIsCalledAfterItsLast(t *testing.T) {
+	eachWay(t, "it syncs", func(_ *testing.T, s *servers, isLong bool) bool {
+		a, b, last := s.join("a"), s.join("b"), map[bool]int{false: 9, true: 99}[isLong]
+		for i := range last + 1 {
+			b.write(fmt.Sprint(i, ".png"), fmt.Sprint("frame ", i))
+		}
+		settle(b, a)
+		program, film := a.as(newEditor()), fmt.Sprintf("0-%d.gif", last)
+		program.read("0.png")
+		a.failToRead(program, "1.png")
+		for i := 2; i <= last; i++ {
+			program.read(fmt.Sprint(i, ".png"))
+		}
+		program.open(film, os.O_WRONLY|os.O_CREATE).write("a film").close()
+		time.Sleep(time.Minute)
+		return a.state(film) != "held"
+	})
+}
+
+func TestAProgramThatCannotReadAColleaguesNewerFileLacksIt(t *testing.T) {
+	for triesAgain, want := range map[bool]string{false: "held", true: "synced"} {
+		inBubble(t, func(t *testing.T, s *servers) {
+			a, b := s.join("a"), s.join("b")
+			b.write("texture", "first")
+			settle(b, a)
+			renderer := a.as(newEditor())
+			renderer.read("texture")
+			b.write("texture", "second")
+			settle(b, a)
+			if a.failToRead(renderer, "texture"); triesAgain {
+				renderer.read("texture")
+			}
+			renderer.open("frame", os.O_WRONLY|os.O_CREATE).write("magenta").close()
+			time.Sleep(time.Minute)
+			require.Equal(t, want, a.state("frame"))
 		})
 	}
 }

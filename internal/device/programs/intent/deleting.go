@@ -24,7 +24,7 @@ func (j *Judge) Delete(p Process, e tree.File) (undo bool) {
 	if e.Kind != wire.Kind_FILE || e.Agreed == nil {
 		return false
 	}
-	isLeftOut := j.isLeftOutOfSwap(e) // Both count this deletion as the first.
+	isLeftOut := j.isLeftOutOfSwap(program, e) // Both count this deletion as the first.
 	return program.Delete(j.TargetOf(e)) || isLeftOut
 }
 

@@ -144,6 +144,7 @@ func (j *Judge) FailRead(h *Handle, offset, end int64) {
 	h.readTo = min(h.readTo, 1) // It is a glance at most.
 	if r := j.rereadings[h]; r != nil {
 		r.NoteFailure()
+		r.NoteLack(nameAt(j.entryOf(h.Inode).GetPlace()))
 		return
 	}
 	program, isTakenBack := j.Program(h.Opener), h.HasMisread()

@@ -7,12 +7,14 @@ import (
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 
 	"vouch/internal/device/rules/entry"
+	"vouch/internal/device/rules/seen"
 	"vouch/internal/device/tree"
 	"vouch/internal/wire"
 )
 
 // A directory that is renamed into another's place replaces that one's files, though they go only when it is deleted. So such a deletion
 // spares what the new directory cannot stand in for, whichever programs made and moved it. Deleting that again stands.
+// So does a command that names only that file: its directory is still in use, as after a renumbering.
 
 const (
 	maxSwaps = 1024
@@ -80,13 +82,13 @@ func (j *Judge) successorOf(e tree.File) (directory, heir tree.File) {
 }
 
 // isLeftOutOfSwap reports a file whose deletion must be undone: a colleague's that has come since its directory's successor was made, or one whose heir is held.
-func (j *Judge) isLeftOutOfSwap(e tree.File) bool {
+func (j *Judge) isLeftOutOfSwap(deleter *seen.Program, e tree.File) bool {
 	directory, heir := j.successorOf(e)
 	if directory.Entry == nil || e.Saved == nil || j.isEmpty(directory) {
 		return false
 	}
 	v := entry.VersionOf(e.Saved)
-	isMissed := v.Theirs != 0 && e.Saved.ArrivedNs > directory.Saved.MadeNs && entry.VersionOf(heir.GetSaved()).Content != v.Content
+	isMissed := v.Theirs != 0 && e.Saved.ArrivedNs > directory.Saved.MadeNs && entry.VersionOf(heir.GetSaved()).Content != v.Content && !deleter.WasGivenOnly(j.core.Path(e))
 	if !isMissed && heir.GetDraft() != nil && heir.Saved == nil {
 		w := j.draftOf(heir.Key)
 		if isMissed = heir.Draft.Held != "" || w != nil && w.isUnfinished(); !isMissed {

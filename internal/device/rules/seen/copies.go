@@ -114,6 +114,15 @@ func (p *Program) WasGiven(ending string) bool {
 	return slices.ContainsFunc(p.given(), func(from string) bool { return strings.HasSuffix(from, "/"+ending) })
 }
 
+// WasGivenOnly reports whether p's command line names a file and nothing else. A hidden program's path may be any ending of it.
+func (p *Program) WasGivenOnly(file string) bool {
+	given := p.given()
+	if len(given) != 1 {
+		return false
+	}
+	return p.WasGiven(file) || strings.HasSuffix(file, "/"+given[0]) && !strings.Contains(file, "/"+given[0]+"/")
+}
+
 // GivenIn returns the names that p's command line has in a directory whose path ends so.
 func (p *Program) GivenIn(ending string) (names []string) {
 	for _, from := range p.given() {

@@ -61,9 +61,9 @@ func (p *Program) noteIfUnreadable(d *dated) {
 func (p *Program) nameFailure(d *dated, name Name) {
 	if p.unread[d] {
 		if p.conversions.failed == nil {
-			p.conversions.failed = map[*dated]Name{}
+			p.conversions.failed = map[*dated]input{}
 		}
-		p.conversions.failed[d] = name
+		p.conversions.failed[d] = input{name, p.table.now()}
 	}
 }
 
@@ -112,7 +112,7 @@ func (p *Program) isStillFork() bool {
 // Lacks reports whether an output may be all that p could make without something that it has failed to read.
 func (p *Program) Lacks(output Name) bool {
 	for q, d := range p.failures {
-		if !p.hasSkipped(d, q.conversions.failed[d], output) {
+		if !p.hasSkipped(q.conversions.failed[d], output) {
 			return true
 		}
 	}

@@ -64,6 +64,13 @@ func (r *Rereading) NoteFailure() {
 	r.hasFailed, r.readTo, r.askedTo = true, 0, 0
 }
 
+// NoteLack follows NoteFailure. The program's record keeps what it knew, so its failure has a second, as in keepUnread.
+func (r *Rereading) NoteLack(name Name) {
+	if !r.isBackup {
+		r.program.FailToLearn(^r.target.File, name)
+	}
+}
+
 // NoteSave hears of a save of another file. If that is the program's copy of the target, it was read only for that.
 func (r *Rereading) NoteSave(author *Program, content Sum) {
 	if !r.isBackup && author == r.program && content == r.target.Content {

@@ -23,12 +23,16 @@ type series struct {
 
 func (n Name) series() series { return series{n.Directory, path.Ext(string(n.Base))} }
 
+func (n Name) stem() []byte {
+	if dot := bytes.LastIndexByte(n.Base, '.'); dot > 0 {
+		return n.Base[:dot]
+	}
+	return n.Base
+}
+
 // isCalledAfter reports a name that has another's stem as a whole word.
 func (n Name) isCalledAfter(input Name) bool {
-	stem := input.Base
-	if dot := bytes.LastIndexByte(stem, '.'); dot > 0 {
-		stem = stem[:dot]
-	}
+	stem := input.stem()
 	isWordAt := func(i int) bool {
 		if i < 0 || i >= len(n.Base) {
 			return false
@@ -56,7 +60,7 @@ type input struct {
 type conversions struct {
 	inputs []input // The latest, oldest first.
 	series map[series]bool
-	failed map[*dated]Name
+	failed map[*dated]input // With the time of its last failure.
 }
 
 // NoteInput hears that p has opened a file only to read it.
@@ -86,8 +90,14 @@ func (p *Program) sourceOf(output Name) (_ input, found bool) {
 	return input{}, false
 }
 
-// hasSkipped reports an output that p has made from an input of its own, which it turned to after a failure.
-func (p *Program) hasSkipped(failure *dated, failed, output Name) bool {
+// hasSkipped reports an output that p has made from an input of its own, which it turned to only after a file's last failure.
+func (p *Program) hasSkipped(failed input, output Name) bool {
 	source, found := p.sourceOf(output)
-	return found && failed.Base != nil && source.at > failure.since && p.conversions.series[failed.series()] && !output.isCalledAfter(failed)
+	if !found || failed.Base == nil || !p.conversions.series[failed.series()] || output.isCalledAfter(failed.Name) {
+		return false
+	}
+	return !slices.ContainsFunc(p.conversions.inputs, func(in input) bool {
+		isPartOfSource := len(in.stem()) < len(source.stem()) && source.isCalledAfter(in.Name)
+		return in.at < failed.at && in.Directory == source.Directory && output.isCalledAfter(in.Name) && !isPartOfSource
+	})
 }

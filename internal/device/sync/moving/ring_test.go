@@ -6,6 +6,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"vouch/internal/device/rules/entry"
+	"vouch/internal/device/tree"
 	"vouch/internal/sim/faultdisk"
 )
 
@@ -26,6 +28,28 @@ func TestARingKeepsTheLatestReadsThroughRestarts(t *testing.T) {
 	require.Empty(t, ring.take(7))
 	late := OpenRing(home, now+memory)
 	require.Empty(t, late.take(7))
+}
+
+type oneFolder struct {
+	Core
+	state Folder
+}
+
+func (c *oneFolder) State(*tree.Folder) *Folder { return &c.state }
+
+func TestARestartRevivesNoReadThatACopyHasTaken(t *testing.T) {
+	home, f, now := faultdisk.Memory(), &tree.Folder{Folder: &entry.Folder{Id: 7}}, int64(0)
+	start := func() Moves {
+		ring := OpenRing(home, now)
+		return Moves{Core: new(oneFolder), Ring: &ring, Tick: func() int64 { now++; return now }}
+	}
+	copied, other, first := version{Sum: 1, Size: 10}, version{Sum: 3, Size: 20}, start()
+	first.Ring.add(f.Id, read{version: copied, file: 1, atNs: first.Tick()})
+	first.Ring.add(f.Id, read{version: other, file: 2, atNs: first.Tick()})
+	require.Len(t, start().takeReads(f, copied, 0, 0), 1)
+	last := start()
+	require.Empty(t, last.takeReads(f, copied, 0, 0))
+	require.Len(t, last.takeReads(f, other, 0, 0), 1)
 }
 
 func FuzzARingTakesNoDamagedFrame(f *testing.F) {
