@@ -116,3 +116,12 @@ func (q *equals) end(fetches ...*shared) {
 		}
 	}
 }
+
+// endAllOf is end for a download's. One of them may outlive it, and still be taking its turn.
+func (q *equals) endAllOf(from *Sources) {
+	q.mu.Lock()
+	fetches := from.fetches
+	from.fetches = nil
+	q.mu.Unlock()
+	q.end(fetches...)
+}

@@ -50,7 +50,7 @@ func (from *Sources) TakeInline(inline fetch.Inline, have *wire.Content) (all bo
 // Close closes the base and the donors.
 func (from *Sources) Close() {
 	if from.equals != nil {
-		from.equals.end(from.fetches...)
+		from.equals.endAllOf(from)
 	}
 	for _, version := range append(from.Donors, from.Base) {
 		if version != nil {
