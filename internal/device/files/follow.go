@@ -27,6 +27,9 @@ func (c *Core) follow(e *file) {
 	if e.isRoot() {
 		return
 	}
+	if _, isBeaten := c.defeats[e.key]; isBeaten && !c.hasOwnChanges(e) {
+		c.endDefeat(e.key) // It ends with the changes that lost, or it would count against the next.
+	}
 	if c.takeSteps(e); isComing(e) {
 		c.want(e.key, e.Saved.Content)
 	} else if _, isBehind := c.incoming[e.key]; isBehind && len(c.queued[e.key]) > 0 && len(c.defeats[e.key]) == 0 && c.requests(e).ShowBeneath(e.Entry) {
