@@ -43,3 +43,16 @@ Both accept more than before. Someone who did not write them read them, and agre
 
 The status now goes by the age of updates and of content, over 5 s together, and then by 40 naps of 1 ms taking over 120. In `starved-tenth.toml` that covered 59% of the late deliveries. The rest were also on slowed processes, where one goroutine's turn took over 30 s, so the status was probably not read in time.
 **Rejected:** counting a machine that is 90% busy as starved, which would cover whole runs on one machine; and a gauge of the run queue, which helps only a status that is polled.
+
+### Saying so in time
+
+3,000 light devices in one process, on one busy core, with the `slow` event for 35 s. One reading of all their statuses took **34 s**, since each lock cost a turn in the run queue. And a device with no update in hand, or no connection, had nothing to go by.
+
+| Change | Why |
+|---|---|
+| A device whose work waits a second for each turn says so, with no other evidence and no lock | A change takes ten turns or more. The gauge that was rejected above is enough for this |
+| It goes on saying so until it has kept up for 10 s, or for a minute at most | It has to connect again and catch up, and one silent reading voids the excuse |
+| The simulator records a reading's confessions together | They count as before |
+
+Late deliveries that no status excused fell from 1,769 to 5, and confessed ones rose from none to 1,354. That is one run each, on a shared machine at unequal loads. The five were 11 to 17 s late, and were not traced. The checker's rule is unchanged.
+A single `vouch status` only starts the gauge, so it takes a second one within seconds to go by it.

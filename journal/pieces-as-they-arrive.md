@@ -109,6 +109,25 @@ The first gained nothing, since a cache that has just started declines until it 
 
 The calls have new numbers, so a device of an earlier release finds no sources, and fetches from the servers. Keeping both ways of sharing would have kept two ledgers, and two lists of each site's members.
 
+### The model's network
+
+The port had [eased it](changed-tests-checked.md#weaker). It is as it was again: 2 ms between members, 12 to the servers, and 118 MB/s for a gigabit. The model's figures above are from the easier one.
+The limit for "a 32nd" went from 2.6 to 2.7 s with that rate. Whole blocks had 6.
+
+Three cases then miss the limits that whole blocks met, and are marked. All three fall back on trading, where questions and news probably take much of the time. Means of six seeds, in seconds, with the test's own seed in brackets:
+
+| A take lasts, ms; takes at once; gifts at once; news every, ms | All return, for 4 | Slow, for 5 | Liars, for 3 | Packets that overflow at a 32nd with poor sources |
+|---|---|---|---|---|
+| **10; 4; 3; 30** | 5.3 (5.3) | 5.6 (5.4) | 2.3 (3.5) | 1.2% |
+| 16; 4; 3; 30 | 5.1 (4.8) | 5.3 (5.0) | 2.2 (3.4) | 1.2% |
+| 20; 4; 3; 30 | 5.2 (5.4) | 5.2 (4.6) | 2.2 (3.3) | 1.2% |
+| 16; 4; 4; 30 | 4.1 (3.1) | 4.8 (4.6) | 2.2 (3.8) | 2.2% |
+| 10; 6; 4; 30 | 4.3 (4.6) | 5.0 (5.0) | 2.2 (3.6) | 2.8% |
+| 10; 4; 3; 15 | 5.2 (5.3) | 5.5 (5.4) | 2.3 (3.6) | 1.2% |
+| 16; 4; 3; 15 | 4.9 (4.5) | 5.2 (5.0) | 2.2 (3.4) | 1.2% |
+
+A fourth gift would pass two of them on the test's seed. It was not taken: five seeds of six still miss for returning members, and it doubles the overflow that small saves suffer. Seeds differ more than settings do: "all three" misses on four of six, and not on the test's.
+
 ## Left
 
 - **The goals are missed:** 12 s, and 250 ms for small saves. The bed needs 7 to 10 cores for 500 members' packets and ciphers.

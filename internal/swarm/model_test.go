@@ -14,9 +14,9 @@ import (
 // and then its receiver's, packet by packet and first come, first served. Nothing is lost, and there is no TCP.
 
 const (
-	gigabit      = 123e6 // Bytes of content a second.
-	lanDelay     = 500 * time.Microsecond
-	wanDelay     = 11 * time.Millisecond
+	gigabit      = 118e6 // Bytes of content a second.
+	lanDelay     = 2 * time.Millisecond
+	wanDelay     = 12 * time.Millisecond
 	messageBytes = 200
 	// uploadLanes blocks go up side by side on a fast link, and arrive together.
 	uploadLanes = 4

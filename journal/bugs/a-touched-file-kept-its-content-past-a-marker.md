@@ -5,7 +5,8 @@
 - **Wrong guess:** that a lookup does not wait for content which goes beneath a queued touch. Such content shows at once, before its bytes.
 - **Cause:** the device read the log 4 s late, so the touch had most likely been answered by then. `mayGiveWay` refuses an answered op, on the assumption that the log is about to reach it. Meanwhile the log shows everything else. A move and a lost save do the same.
 - **A second way in:** nothing gives way during the catch-up that precedes a device's first change after an outage.
-- **Tried, and withdrawn:** [a patch](a-touched-file-kept-its-content-past-a-marker.patch) counts an answer only once the log has reached it, and lets touches and moves give way during a catch-up. It fixed five of the test's six cases, all but a save during a catch-up. But `drain` then spun for ever in `TestASearchLetsNoMoveDeleteAColleaguesNewFile`, `TestRandomChangesConverge` and `TestRandomChangesWithUnfinishedSavesConverge`. That was not traced. `mayGiveWay` also guards `giveUpName` and `returnToName`, so try relaxing it for `takeContentBeneath` alone.
+- **Tried first:** [a patch](a-touched-file-kept-its-content-past-a-marker.patch) counted an answer only once the log had reached it, in `mayGiveWay` alone. `drain` then spun for ever. `giveUpDeletion` still went by the answer, which probably had it end a defeat that was at once noted again.
+- **Fix:** one rule, everywhere: an op has landed once the log that the device has read holds it. Until then it is like one that was sent, and gives way. A catch-up is no exception. There a save is not yet flagged as a copy, so it still merges with an equal one further on, or brings back a file that was deleted.
 
 ## A name was absent between two files
 
@@ -13,8 +14,14 @@ In the same run an exclusive creation failed with "file exists", after a lookup 
 
 A colleague had renamed a file to a name that this device had just used for a new one. The device also had two lost saves of the renamed file queued. The first one's answer set `Landed`, which stops a file from following a move until its queue is empty. The new file stepped aside all the same, and the name stayed empty until the second answer.
 
+**Fix:** only a file that was moved *here* becomes its conflict copy in place. Any other follows its original. And a file gives up its name only once the winner can take it.
+
+## A deletion beside a change that waits
+
+A device that had moved the file, deleted it or set it aside did show the deletion, and never said so. Full and light devices now tell the checker, which is unchanged.
+
 ## Left
 
-- That gap: `TestAFileKeepsItsNameUntilTheWinnerCanTakeIt`. Not tried: `giveUpName` could wait for the winner to be free to move, though a marker would still pass that move.
-- The marker: `TestAChangeHereHidesNothingPastAMarkerWhileTheLogIsLate`.
+- A waiting save keeps its file under its name, though a colleague has deleted that. If it then brings the file back, it was the later revision all along. If a third person's save does so first, the deletion was never shown: `TestAWaitingSaveHidesNoDeletionThatItDoesNotUndo`.
+  Moving the file aside after some seconds would show it. But its author's next save would then make a second file, and a needless conflict copy, whenever only two people are concerned. Not built.
 - In a run of `gateways-restart.toml` a replacing save failed with "no such file". It was not traced; the gap would explain it.
