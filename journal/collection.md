@@ -104,6 +104,14 @@ still has to hear. Routine collection leaves the padding, which is there to be u
 | **The command asks a block's three homes, and the others only if those are not well** | Chosen. On 4 servers and on 40 a block costs 128 and 132 bytes of questions, where it cost 170 and 1,700 |
 
 Their processor time for 20,000 blocks was 0.7 and 1.6 s. That includes what 40 servers use at rest, which was not taken out.
+With that taken out, for each of 100,000 blocks, in three runs at a load of about 400:
+
+| Block servers | `fsck` | `gc`, with nothing to delete |
+|---|---|---|
+| 4 | 129 bytes; 62, 51 and 54 µs | 0.3 bytes; 79 µs, and then 1.9 and 1.8 |
+| 40 | 128 bytes; 29, 28 and 31 µs | 1.1 to 2 bytes; 38 µs, and then 3.2 and 2.6 |
+
+Bytes are those that the servers receive. The 40 shared one machine, so neither command could get faster there: `fsck` took about 3 s on both.
 
 A round of `fsck` now has enough blocks to fill every server's eight calls, and four shards go at once. `gc` lists up to 64 servers at once, and rewrites packs on a third of them, by zone.
 A bad stray copy of a healthy block is no longer counted. Its own server's scrub finds it.

@@ -36,6 +36,9 @@ ops have ids, and each holds only while its file is as the list showed it. A com
 | The same build, three at once on 32 quiet cores | 12.0, 12.5, 12.3 s | 37, 39, 38 s | 645, 641, 640 MiB | 2.4, 2.3, 2.3 s |
 | Just after it, tightened for as long as the plan is kept, and walking a directory | 11.1, 10.8, 10.7 s | 35, 34, 34 s | 346, 393, 373 MiB | 0.01 s each |
 
+So planning misses its 10 s by a tenth with three at once. In one trace, 2 s went on the first look, 7 on the files' chains and 2.5 on their order. The chains now get eight goroutines on 32 cores.
+That was run only once, at a load of over 400: 10.9 s and 319 MiB, where the old build had taken 12.2 s and 640 at a load of about 200.
+
 `heap.Tighten` seemed to gain nothing, and was nearly deleted. The collector's trace showed that it did work: the heap stayed under 430 MB while planning, and reached 648 once the pages were read, after it had ended.
 The server has 150 MB live before, and the plan adds 150. It now lasts as long as the plan. It also keeps the room for garbage that there was, where it took a third of the live heap, which made a large server collect three times as often for a small plan.
 

@@ -93,6 +93,21 @@ Coverage later showed what those really reach. The tests of each crash point do 
 One block comes at a time, in proven parts of 64 KiB, eight at once. Four unfinished blocks are kept in memory, so they outlast a long outage but not a restart.
 On real programs, at 4 Mbit with a reset every 6 s, nothing of 9 MiB had come after 16 resets and 39.6 MiB. Now it came after five, in 14.6 MiB, of which the first two tries wasted about 5. Each is one run.
 
+## Cases that nobody tuned for
+
+MiB on a laptop's link, in one run on real programs. The goal is 1.2 times the need, plus 1.
+
+| Work | Needs | Down | Up |
+|---|---|---|---|
+| 500 pages of an image of 200 MiB | 2 | 1.98 | 1.98 |
+| 2,000 edits of 100 bytes in it | 0.2 | 1.01 | **7.88** |
+| 300 rows of an SQLite file | 0.27 | 0.41 | 1.16 |
+| An append of 3 MB | 2.9 | 2.87 | 2.87 |
+| A truncation; one byte, by rename; a title put in front; a copy | 0 | 0.01 at most | 0.01 at most |
+| 400 pages and 300 rows, while away | 1.9 | 2.01 | |
+
+The miss is 2,000 pages. An upload sends the pages that the record has as written, and reads no others, where the gateway compares two whole blocks.
+
 ## Left
 
 - An outage loses the blocks in flight, up to eight, unless they are coming in parts. A block that only the vault or a member has still comes whole.

@@ -238,3 +238,24 @@ func TestALaterCopyOfASmallFileDoesNotTravel(t *testing.T) {
 		known.Fails(t, "travelled again", fault)
 	})
 }
+
+func TestScatteredBytesGoUpWithoutTheirPages(t *testing.T) {
+	inBubble(t, func(t *testing.T, s *servers) {
+		const edits = 20
+		writer := s.join("writer")
+		writer.write("image", noise(1, 2<<20))
+		writer.wait()
+		before, image := writer.sent.Load(), writer.open("image", os.O_WRONLY)
+		for i := range int64(edits) {
+			image.offset = 777 + i*100_000
+			image.write("edit")
+		}
+		image.close()
+		writer.wait()
+		var fault error
+		if sent := writer.sent.Load() - before; sent > edits<<11 {
+			fault = fmt.Errorf("each took its page, %d bytes in all", sent)
+		}
+		known.Fails(t, "took its page", fault)
+	})
+}
