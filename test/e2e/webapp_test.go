@@ -100,6 +100,7 @@ func TestAPersonDoesTheirJobsInABrowser(t *testing.T) {
 	b.visit(click(`nav [href="/attention"]`))
 	b.visit(click("[value=keep-copy]"))
 	b.visit(click(`[action$="cut.png"] [value=accept]`))
+	require.NotContains(t, b.text(), "vouch accept", "a browser has buttons")
 	b.visit(click(`[action="/held"] [value=accept]`))
 	soon(t, "the held file is sent", func() bool { return laptop.Status().Held == 0 })
 	laptop.Wait()

@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	"vouch/internal/brake"
@@ -33,6 +34,12 @@ type unsettled struct {
 type heldFile struct {
 	health.HeldFile
 	Raw []byte
+}
+
+// Why leaves out the device's advice, which is of commands that a Mac or a phone lacks.
+func (f heldFile) Why() string {
+	why, _, _ := strings.Cut(f.Summary(), ". Run `")
+	return why
 }
 
 // kept is the work that does not leave one of the person's machines.
