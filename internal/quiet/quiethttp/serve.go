@@ -20,6 +20,7 @@ func Serve(ctx context.Context, listener net.Listener, handler http.Handler) err
 			conn, _ := r.Context().Value(gatheringKey{}).(*gatheringConn)
 			reply := timedReply{w, conn}
 			defer reply.extend() // What is buffered leaves after the handler has returned.
+			defer conn.flush()
 			handler.ServeHTTP(reply, r)
 		}),
 	}
