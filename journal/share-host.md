@@ -79,11 +79,33 @@ That version also had the module answer Samba's three questions about POSIX ACLs
 The goal of 70% is missed for writing. A replacement now costs what a new file does, about 1.2 ms more than on a bare directory.
 In the trace, taken under load, making the draft and sealing it are about 0.5 ms of that, and Samba waits for both. The rest is mostly its other 16 requests.
 
+### What stands in the way
+
+Three alternating runs of each on the quiet EPYC, with each request timed in the device. [The second version's module](share-host-fewer-requests.patch) answers the questions about ACLs, remembers DOS attributes within one open, and gives no order to close a reader.
+
+| Share of plain Samba's speed | Put 256 MiB | Get it | Put 1,000 of 4 KiB | Replace them | Get them |
+|---|---|---|---|---|---|
+| As it is: 18, 19 and 11 requests for each small file | 72, 61, 57 | 86, 75, 100 | 57, 51, 53 | 52, 57, 48 | 71, 75, 71 |
+| With 14, 17 and 9. Not taken | 72, 66, 72 | 93, 94, 91 | 55, 61, 55 | 47, 52, 56 | 76, 76, 69 |
+
+The large files take the same requests in both, so their difference is the noise, and no gain exceeds it. Reading meets the goal, and writing misses it.
+
+A small file takes 3.0 to 3.3 ms, against 1.5 to 1.9. The goal allows 0.7 ms more, and the device alone takes 0.85:
+
+| Microseconds in the device | Create, or open and empty | Write and flush | Release, which seals and queues | All the rest |
+|---|---|---|---|---|
+| New | 180–230 | 120–140 | 340–390 | 160–180 |
+| Replacing | 220–250, with its times | 100 | 340–360 | 105–140 |
+
+The other 0.6 ms is by subtraction: the trips through the kernel, and waking `smbd`. The release's profile is flat: no step of it is over a quarter.
+So the goal needs the core off the client's path, as the intake does for a mount's new files. That would have to foresee Samba's attributes and orders, and replacements too. It was not built.
+
 ## The long runs
 
 | Run | Result |
 |---|---|
 | This version, `-cuts 250`, seeds 11 to 14: 1,000 cuts of `smbclient` at random bytes, a fifth by ending a process of the host's | 953 revisions, all whole. 194 saves were resumed |
+| Run again by a tester, `-cuts 500`, seeds 31 and 32 | 924 revisions, all whole. 177 saves were resumed |
 | With runs of overwrites, `-cuts 250`, seed 21 | 215 revisions, all whole. 42 saves were resumed |
 | This version, `-long`: Linux's client, with 31 cuts | 15 revisions, all whole |
 | `-cuts 125`, seeds 1 to 8: 1,008 cuts of Linux's client | 648 revisions, all whole, of which 305 were resumed. 368 saves failed in the guest, and published no part |

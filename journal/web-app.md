@@ -64,7 +64,26 @@ So HTTPS gave 49 to 65% of the gateway's speed, against a goal of 80%. `crypto/t
 | Also sending one piece while the next is sealed, three runs. [Taken out](share-host-and-tls-no-gain.patch) | 799–934 | 61 to 67% |
 
 We then guessed that the benchmark's client was the limit. A profile says otherwise: for 2.1 GB, its TLS took 1.2 s of processor, and the front's one sender 2.0 s, of which 0.5 s copied blocks into a buffer.
-A download is now written straight from its blocks. That has been timed only on a loaded machine, where the gateway's own speed varied threefold, so its gain is not known.
+A download is now written straight from its blocks. That gave 855 to 942 MB/s in three runs, or 65 to 68%, and so nothing.
+
+Then the sender was timed, for 512 MiB, in three runs of three downloads. The host took processor time from the first and the last.
+
+| Variant | ms | Of the gateway's speed | In the second run: awaiting blocks, sealing, sending |
+|---|---|---|---|
+| As it was: pieces of 256 KiB, 6 blocks ahead | 757, 582, 725 | 70, 66, 64% | 50, 271, 243 |
+| 12 blocks ahead | 787, 569, 643 | 80, 67, 66% | 45, 271, 237 |
+| Pieces of 1 MiB | 683, 528, 638 | 79, 69, 66% | 44, 273, 196 |
+| One piece sent while the next is sealed | 783, 572, 676 | 68, 71, 61% | 31, 276, 243 |
+| All three | 714, 502, 569 | 76, 70, 76% | 51, 321, 82 |
+| As it was, with little collection of garbage | 727, 499, 603 | 87, 70, 67% | 34, 228, 225 |
+| All four | 683, 420, 518 | 87, 89, 78% | 38, 285, 79 |
+
+So blocks are not the limit: one goroutine seals and sends, at about equal cost. Handing over a single small piece gains nothing, which we put down to each side waiting for the other to wake.
+Pieces of 1 MiB would drop a reader below 35 KB/s, where 9 is enough now. So up to four pieces of 256 KiB queue for a sender, each with the whole limit.
+That version has been timed only at a load of 300: 473 and 515 MB/s, against 391 and 429 before it, while plain HTTP went from 458 and 475 to 470 and 545. So its gain is not established.
+What is left is sealing, which `crypto/tls` does in order and with two copies, and the garbage of a new buffer for each block.
+
+The first page of 100,000 files took 27, 52 and 30 ms in those runs.
 
 The demo's process, with the console, peaked at 204 MB after a 4.6 GB upload, and at 232 MB after its zip.
 A download and an upload of 200 MiB each came through whole while a metadata server, a block server and a gateway were killed.
