@@ -85,8 +85,8 @@ Three alternating runs of each on the quiet EPYC, with each request timed in the
 
 | Share of plain Samba's speed | Put 256 MiB | Get it | Put 1,000 of 4 KiB | Replace them | Get them |
 |---|---|---|---|---|---|
-| As it is: 18, 19 and 11 requests for each small file | 72, 61, 57 | 86, 75, 100 | 57, 51, 53 | 52, 57, 48 | 71, 75, 71 |
-| With 14, 17 and 9. Not taken | 72, 66, 72 | 93, 94, 91 | 55, 61, 55 | 47, 52, 56 | 76, 76, 69 |
+| As it is: 18, 20 and 11 requests for each small file | 72, 61, 57 | 86, 75, 100 | 57, 51, 53 | 52, 57, 48 | 71, 75, 71 |
+| With 14, 18 and 9. Not taken | 72, 66, 72 | 93, 94, 91 | 55, 61, 55 | 47, 52, 56 | 76, 76, 69 |
 
 The large files take the same requests in both, so their difference is the noise, and no gain exceeds it. Reading meets the goal, and writing misses it.
 
@@ -95,9 +95,9 @@ A small file takes 3.0 to 3.3 ms, against 1.5 to 1.9. The goal allows 0.7 ms mor
 | Microseconds in the device | Create, or open and empty | Write and flush | Release, which seals and queues | All the rest |
 |---|---|---|---|---|
 | New | 180–230 | 120–140 | 340–390 | 160–180 |
-| Replacing | 220–250, with its times | 100 | 340–360 | 105–140 |
+| Replacing | 215–245, with its times | 100 | 340–360 | 105–140 |
 
-The other 0.6 ms is by subtraction: the trips through the kernel, and waking `smbd`. The release's profile is flat: no step of it is over a quarter.
+The other 0.6 ms is by subtraction: the trips through the kernel, and waking `smbd`. The release's profile is flat: no step of it stands out.
 So the goal needs the core off the client's path, as the intake does for a mount's new files. That would have to foresee Samba's attributes and orders, and replacements too. It was not built.
 
 ## The long runs
