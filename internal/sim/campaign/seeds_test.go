@@ -22,3 +22,7 @@ func TestHealthyWorkMakesNoFalseConflict(t *testing.T) {
 		require.Empty(t, violationsOf(t, seed))
 	}
 }
+
+func TestAStaleJobWhoseFileWasMovedDeletesNoNewOneAtItsPath(t *testing.T) {
+	require.Empty(t, violationsOf(t, 55000822))
+}
