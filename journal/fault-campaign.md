@@ -339,6 +339,17 @@ We had feared a fault of the intake's. It has no part in any of them: two come o
 We weighed ending the rule once the device has caught up, as a rebuild does. It is simpler, but needs the servers' heads at each start, and lets an editor replace its device's saves unread.
 The lost op is known only until the next restart, and only if it had been queued. Otherwise the cost is one conflict copy, as before.
 
+### Fresh seeds after that
+
+A first run from seed 55,000,001 grew to 68 GB, and the kernel killed it. A ten-minute timer kept each stopped client in memory; it now holds a weak pointer, and the campaign stays near 4 GB.
+The second played 32,313 faults on 1,471 devices, and poisoned nothing. **Four devices broke promises.** Each seed does the same at `de0ad409`, so none comes of the changes since.
+
+| Seed | Report | Cause |
+|---|---|---|
+| 55000822 | **A colleague's new file was deleted unread** | A job wrote for a stale reader, and its file was moved meanwhile. Only a writer that is not stale was recorded under the path that it opened, so this one's next save there passed for a stranger's. **Fixed:** a stale save is known by its file's former paths too |
+| 55000300, in two replays of three | A good copy was held, and the campaign's person discarded it | An earlier copy had been cut off just after its last byte, held and discarded. Its bytes then counted as a held file's, though they equal a good one's. Only a file's own last save clears them. Marked |
+| 55001159, 55001337 | Three needless conflict copies | By the stories, the device's last reading was of a save on its way into a conflict copy, and a later job worked for that reader. The checker may ask too much here. Marked |
+
 ## Limits
 
 It has one sick device, and servers that never fail. The colleague races only in the rounds with editors, where the disk neither rots nor fails,

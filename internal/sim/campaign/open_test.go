@@ -17,3 +17,12 @@ func TestAnOldIndexAndJournalRaiseNoFalseAlarm(t *testing.T) {
 	}
 	known.Races(t, string(FalseAlarm), fault)
 }
+
+func TestAJobMakesNoConflictCopyAfterAReaderOfAStaleSave(t *testing.T) {
+	var fault error
+	for _, violation := range append(violationsOf(t, 55001159), violationsOf(t, 55001337)...) {
+		require.Equal(t, FalseConflict, violation.Kind, violation)
+		fault = errors.New(string(violation.Kind))
+	}
+	known.Races(t, string(FalseConflict), fault)
+}
