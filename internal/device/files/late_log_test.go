@@ -74,7 +74,10 @@ func TestASaveThatGaveWayInALateLogIsNoCopyIfTheRestOfThatClearsItsWay(t *testin
 	} {
 		for _, isFirstChange := range []bool{false, true} {
 			inBubble(t, func(t *testing.T, s *servers) {
-				a, b := meetMarkerLate(s, isFirstChange, func(a *member) { a.write("doc", "mine") }, later)
+				a, b := meetMarkerLate(s, isFirstChange, func(a *member) {
+					a.write("new", "which keeps the save here during a catch-up")
+					a.write("doc", "mine")
+				}, later)
 				require.Equal(t, "new", a.read("doc"), "beside the marker")
 				require.Equal(t, "mine", requireSame(a, b)["doc"], "%s, %v", name, isFirstChange)
 				require.Empty(t, a.Conflicts(), "%s, %v", name, isFirstChange)
