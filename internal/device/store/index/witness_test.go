@@ -59,7 +59,7 @@ func TestTheWitnessLendsNoChangeToAnotherRun(t *testing.T) {
 	require.NoError(t, r.disk.Destroy("index.witness"))
 	require.Equal(t, index.Sound, r.open())
 	r.model = then
-	r.changeAndSync(3)
+	r.changeAndSync(2)
 	require.NoError(t, r.Close())
 	require.NoError(t, r.disk.Restore(witness))
 	_, err = r.disk.Damage(faultdisk.Damage{Rot: faultdisk.FlipBit, Name: "index.witness", Offset: 0})
