@@ -142,7 +142,7 @@ func (k *Keeper) due(status *wire.VaultPage) (due []work) {
 				return false, nil
 			}
 			return k.uploadPage(queue)(ctx)
-		}, k.publish)
+		}, k.keepUp(status), k.publish)
 	}
 	if s.Walk != nil {
 		due = append(due, k.uploadPage(&wire.VaultQuery{Kind: wire.VaultQuery_WALK}))

@@ -34,7 +34,8 @@ type rig struct {
 	content map[wire.Hash][]byte
 	lost    map[wire.Hash]bool
 	files   uint64
-	full    bool // The servers store nothing.
+	copied  uint64 // The last command whose changes have been asked for.
+	full    bool   // The servers store nothing.
 	// meanwhile, if set, comes before each of the keeper's commands.
 	meanwhile func(*wire.VaultCommand)
 }

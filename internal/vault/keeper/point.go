@@ -1,6 +1,7 @@
 package keeper
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"time"
@@ -20,7 +21,12 @@ type cut struct {
 	*wire.ShardPoint
 	state *wire.VaultState
 	lacks uint64
+	// So many blocks have been shelved since, and so many of those rows have been copied.
+	shelved, copied int
 }
+
+// longCut is how many blocks make a backlog: about two seconds' work.
+func (k *Keeper) longCut() int { return 2 * int(cmp.Or(k.Page, 8192)) }
 
 func (k *Keeper) store() points.Store { return points.Store{Vault: k.Vault, Owner: k.Owner().Restore} }
 
@@ -71,6 +77,18 @@ func (k *Keeper) copyState(status *wire.VaultPage) work {
 	}
 }
 
+// keepUp copies the rows that a backlog changes while they are still in the shard's memory, so the next point need not.
+func (k *Keeper) keepUp(status *wire.VaultPage) work {
+	return func(ctx context.Context) (bool, error) {
+		if k.cut == nil || k.cut.shelved-k.cut.copied < k.longCut() {
+			return false, nil
+		}
+		k.cut.copied = k.cut.shelved
+		_, _, err := k.follows.Cut(ctx, status.State.ClockNs)
+		return true, err
+	}
+}
+
 // publish does nothing until the cut's blocks have been dealt with.
 func (k *Keeper) publish(ctx context.Context) (bool, error) {
 	if k.cut == nil {
@@ -86,6 +104,9 @@ func (k *Keeper) publish(ctx context.Context) (bool, error) {
 		return false, nil
 	}
 	ref := &wire.PointRef{TimeNs: c.state.ClockNs, StartNs: c.Chain.StartNs, Index: c.Chain.Mark.Index, Changes: c.state.Changes, Lacks: c.lacks + s.Damaged}
+	if c.shelved >= k.longCut() { // A restore would have to shelve them all again, so another point is due at once.
+		ref.Changes--
+	}
 	if ref.Name, err = k.store().AddShardPoint(ctx, k.Shard, ref.TimeNs, c.ShardPoint); err != nil {
 		return false, err
 	}

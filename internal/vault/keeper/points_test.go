@@ -57,7 +57,7 @@ func (r *rig) State(_ context.Context, request *wire.StateRequest) (*wire.StateP
 		return &wire.StatePage{Mark: &wire.HistoryMark{Reign: 1, Index: 1}, Through: 1, Entries: &wire.Entries{}}, nil
 	}
 	page, err := r.shard.log.Read(r.shard.keys, r.shard.reign, request)
-	page.Vault = r.status().State
+	page.Vault, r.copied = r.status().State, max(r.copied, page.Through)
 	return page, err
 }
 
@@ -250,4 +250,24 @@ func TestAnOldClusterThatRunsOnForThirtyDaysTakesNothingFromTheNew(t *testing.T)
 		require.Equal(t, len(saved), restored.filesAt(restored.now))
 	}
 	require.ErrorContains(t, old.check(t.Context()), "taken over")
+}
+
+// A restore adopts a point's uploads at the pace of a keeper, and the next point has to copy each row that they changed.
+func TestABacklogHoldsUpNeitherARestoreNorTheNextPoint(t *testing.T) {
+	r := newRig(t)
+	r.Page = 50
+	r.settle()
+	r.save(2000)
+	uncopied := uint64(0)
+	r.meanwhile = func(command *wire.VaultCommand) {
+		if len(command.Shelve) > 0 {
+			uncopied = max(uncopied, r.shard.index-r.copied)
+		}
+	}
+	r.settle()
+	require.Less(t, uncopied, uint64(10), "of 40 commands")
+	require.Zero(t, r.status().Lag())
+	point, err := r.store().ShardPoint(t.Context(), 1, r.status().State.Point)
+	require.NoError(t, err)
+	require.Empty(t, point.Uploads)
 }

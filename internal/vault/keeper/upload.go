@@ -105,6 +105,7 @@ func (k *Keeper) upload(ctx context.Context, page *wire.VaultPage, pass *wire.Va
 		}
 		if command.Shelve = append(command.Shelve, upload); k.cut != nil {
 			k.cut.Uploads = append(k.cut.Uploads, &wire.VaultObject{Id: upload.Id, Size: upload.Size})
+			k.cut.shelved += upload.Records.Len()
 		}
 	}
 	if failure == nil {
