@@ -30,10 +30,22 @@ There are two worlds, since one with both real stores and rival keepers would be
 | `TestTheVaultKeepsEveryRetainedBlockAndNoPurgedOne` | Keepers, shard, objects, points | One stamped copy of each block, late deletes, changes of policy and tries at `vault off`, beside its rollbacks, damage and restores |
 | `TestBlocksLeaveTheServersOnlyWhileTheyAreCold` | Stores, repair, collection, shard, one keeper | Power cuts, a lost disk and new maps. It ends with no copy of anything, and then three of everything |
 
-3,000 seeds of the first pass, and 1,000 of the second. Of twelve defences that were removed in turn, eight are noticed within 20 seeds and two within 660, though one of those took 2,200 in a second run. Two were not noticed in 1,300 seeds: that a damaged object stays cold, and that strays are searched again.
-Package `keeper` stages the last four, and each of its tests fails without its defence.
+Both save patched blocks too. [The vault's entry](vault.md#the-simulation) has the seeds, and the defences that are removed.
 
-After a rollback the checker excuses a block that had died since, and one whose object was about to be deleted. It does not ask that the servers have the warm blocks: the census brings those back, and until it has, `vault off` is not refused.
+After a rollback the checker excuses a block that had died since, and one whose object was about to be deleted. It does not ask that the servers have the warm blocks, which the census brings back.
+
+## Giving up the vault
+
+A shard that has gone back takes for warm what the servers have dropped since. `vault off` believed it, and lost those blocks. So it did after every block server had lost its disk, with nothing cold.
+
+| Option | Verdict |
+|---|---|
+| A recovery makes every object cold, as a restore does | Not built. A rollback of every server needs no recovery, a block that was still queued has no object, and all 2 PB would be read back |
+| A note in the vault says that blocks were once cold | Not built. It says nothing of lost disks, and cannot be read while the vault is away |
+| **Ask the block servers** | Chosen. `collect.Unheld` wants two copies of each retained block, in two zones, by the servers' indexes |
+
+It stamps the copies, since a delete whose floor was raised before the point of the rollback is still obeyed. It does not resume, since a rollback could come between two runs.
+The price is a probe for each block, where there was none. Moving to an empty place makes the same check.
 
 ## Disk for 2 PB, projected
 

@@ -39,13 +39,70 @@ The leader pays a lookup for each changed key. Keeping values would save that, a
 ## The simulation
 
 `TestTheVaultKeepsEveryRetainedBlockAndNoPurgedOne` runs the real keeper, shard, objects and points under collection's scheduler. It has up to three rival keepers, late and repeated
-requests, purges, dropped history, recalls, lost blocks, an empty mount point and forgetful leaders. A quarter of the seeds each add rollbacks, damaged objects, or restores
-while the old clusters run on. A delete counts as done once it is sent. Points are compared with their groups key for key. 3,000 seeds pass.
-It has one shard, and its block servers are a map.
+requests, patches, purges, dropped history, recalls, lost blocks, an empty mount point and forgetful leaders. A quarter of the seeds each add rollbacks, damaged objects, or restores
+while the old clusters run on. A delete counts as done once it is sent. Points are compared with their groups key for key.
+It has one shard, and its block servers are a map. Salts are random, so a seed does not replay exactly.
 
-`TestRemovingADefenceOfTheVaultBreaksAPromise` takes defences out of the source. It has twelve, and each is noticed within 80 seeds. Seven more need over a hundred, so
-package `keeper` stages their races directly, and each of those tests fails without its defence.
-With `-rare` the simulation is given 3,000 seeds for each. Two of the seven have been tried so since cold blocks came: a command that counts twice took 2,500 seeds, and a restore that skips the horizon 200.
+3,000 seeds pass. An earlier 3,000 found the note that passed for a wrong key, below. With patches, the two worlds that have real stores passed 540 and 180 seeds.
+
+The `TestRemoving…` tests take 44 defences out of the source, in every run of CI. Seeds notice 33, all within 120. For the other eleven it runs the races that package `keeper` stages, at the cost of a build each.
+Known seeds were the alternative, but any change to the code gives a seed another schedule.
+
+Half the seeds now also aim faults at the moment between a decision and its act. With `-rare`, seeds are left to notice nine of the eleven:
+
+| Defence | Seeds, before | With aimed faults |
+|---|---|---|
+| A restore checks the horizon | 200 | 40 |
+| The owner is checked after the horizon; a move counts only under its policy | Not recorded apart | 40 each |
+| Damage during a walk repeats it | Over 100 | 40 |
+| A damaged object stays cold | Not in 1,300 | 40 |
+| A command counts only in its history | About 1,000 | 200 |
+| A stray is searched before it goes | Not recorded apart | 280 |
+| A block that has moved is not lost | Over 100 | 480. It took 1,920 while one empty mount point excused every later recall |
+| A command counts once | 2,500 | 920 |
+
+**No seed notices the other two,** in about 1,600 each, and by reasoning none can. An audit need not begin with a term, since a keeper whose upload fails ends its term anyway.
+And searching strays again only saves blocks whose object was being deleted at a rollback, of which nothing is promised. Both stay, as they are a line each.
+
+## The acceptance tests
+
+Those named `Measure` are in `test/vault`, and need `-measure`. Their figures are below.
+
+| Asked | Shown by |
+|---|---|
+| The same answers from a directory and SeaweedFS | `TestEveryBucketGivesTheSameAnswers`, and each test that uses `buckettest.Each` |
+| No content, name or hash in any object | `TestWhatEveryServerLosesComesBackFromTheVault`, `TestBlocksComeBackAndNothingShows` |
+| Saves' p99 within 10%, up and cut off. Lag returns under 60 s after ten minutes | `TestMeasureSaves`. The p99 was measured quietly only for an outage of 15 s |
+| 200 MB/s and 5,000 blocks a second, under 1.02 bytes for each | `TestMeasureAKeeper` |
+| 3.2 times that on four times the servers | `TestMeasureKeepersScaling` |
+| 1,000 damaged objects | `TestAThousandDamagedObjectsAreHealedOrNamed`, `TestMeasureAThousandDamagedObjects`, `TestNoDamageToANoteStopsAKeeper` |
+| A purge during an upload, a recall and a rewrite | The simulation's `checkErased` and `recall`; `TestAPurgeReachesTheVaultOrNamesIt` and `TestColdFilesNeedTheVaultOnlyToBeRead` decrypt every object of blocks. Hashes and attributes stay in a base until the next |
+| A million files, destroyed under load | `TestMeasureARestore`, `TestADestroyedClusterIsRestoredFromItsVault` |
+| 100 leaders, key for key | `TestAPointEqualsAnExportAcrossAHundredLeaders`, on real replicas |
+| The old cluster's 30 days | `TestAnOldClusterThatRunsOnForThirtyDaysTakesNothingFromTheNew` |
+| Each earlier backup restores | `test/backup/specimen_test.go`, and `TestEverySpecimenIsRestored` for a vault |
+| 3,000 seeds. Removing the term, owner check, horizon, floor or watermark is noticed | Above. The watermark became a flag on each object |
+| Drop everything, then wipe a zone: packs under 5%, every revision reads | `TestOldBlocksLeaveTheServersAndComeBack`, where a zone is one server |
+| Cold reads: one request and 250 ms; 100 MB/s | `TestMeasureColdReads` |
+| 200 days: under 1.15 times what is retained | `TestTwoHundredDaysLeaveLittleDeadInTheVault`: 1.01 |
+| 60 appends: under 2 MB | `TestMeasureAppends` |
+| 0.7 PB of own disk | [A projection](cold-blocks.md#disk-for-2-pb-projected): 0.63 |
+| An outage, a refusal or a wrong key is not loss | `TestAnOutageHoldsUpNoSaveAndIsNotTakenForLoss`, `TestAStoreThatMisbehavesIsNeverTakenForLoss`, `TestKeysAndPlacesAreChecked` |
+| A rehearsal harms nothing | `TestARehearsalOnlyReadsAndARestoreTakesTheVaultOver` |
+
+## What an independent check found
+
+A model that had written none of this read it, and used it on SeaweedFS with cold blocks, patches, a label, purges, an outage, wrong keys and two restores by the runbook. No wrong byte was read.
+
+| Fault | Rule |
+|---|---|
+| `init` and `rotate-key` took a key from before a rotation, and said to copy it over the servers', which may be the last with the newer secret | The key must open each shard's term |
+| After a move, servers with the earlier key filled the old place, and `verify` read that and passed | A keeper works only at the shard's place, endpoint included |
+| Without `owners/`, 50 bytes, nothing could be restored, and with cold blocks `init` refused to write it again | Points stand in for it |
+| A note whose key's id was damaged passed for a wrong key, so its keeper never went on | A salt ends with a check. The first fix tried each secret instead, and one seed in 3,000 shifted a whole note past that |
+| Each audit retired the same strays again. After `--at`, objects that the old cluster had deleted still counted, and earlier points did not | A stray has a row, an audit passes what is gone, and the chief lists the points once |
+| Devices were shown the store's address, in errors | Gateways leave it out |
+| `vouch status` called a quarantined copy lost again. `drop-history` was a wrong guess: the file had been renamed or saved | It follows the file, and says if that has been saved since |
 
 ## What S3 is relied on for
 
