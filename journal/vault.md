@@ -129,20 +129,30 @@ It stores 1.0075 bytes for each byte of the small blocks.
 
 The rest are one run each on such a machine, with `-run TestMeasureNAME -measure 1`.
 
-| `KeepersScaling`, with one core for each block server and all data in memory | 3 servers | 12 | Ratio, against a goal of 3.2 |
-|---|---|---|---|
-| Blocks of 4 MiB, MB/s | 389 | 1,024 | 2.6 |
-| Blocks of 8 KiB, a second | 27,700 | 89,500 | 3.2 |
+| `KeepersScaling`, with one core for each block server and all data in memory | 3 servers | 12 | Ratio, against a goal of 3.2 | That of `dd` into memory |
+|---|---|---|---|---|
+| Blocks of 4 MiB, MB/s, on a machine that had just started | 434 | 993 | 2.3 | 2.4 |
+| The same, the second run | 610 | 2,119 | 3.5 | 3.6 |
+| The third | 694 | 2,094 | 3.0 | 3.7 |
+| Blocks of 8 KiB, a second, on a shared machine | 27,700 | 89,500 | 3.2 | |
 
-The miss is not explained. The keepers share nothing but the machine, so the guess is its memory. A shard has one keeper, so servers beyond the number of shards add nothing.
+The keepers' cores are never idle, so they wait for nothing that they share. In the first run 14% of their time was stolen by the host, and the kernel's share was 46 to 60% against 30.
+That fits a virtual machine's first touch of its memory, and probably explains an earlier 2.6. Nothing was changed, and the median still misses the goal. A shard has one keeper, so servers beyond the number of shards add nothing.
 
 | Name | Result |
 |---|---|
-| `ARestore`, with `-measure 1000000`, all in one shard | From a directory, a device read an evicted file 24 s after the load began. Another such test ran beside it, and both were cut off before the lost saves were counted. The files had come faster than one keeper uploads them: their point took another 103 s, and 123 s on SeaweedFS |
-| The same on SeaweedFS with `-rate 100`, in memory on a busy machine | A device read the file at 22 s, and every block was back at 56 s. The oldest save that was lost was 8 s old, though one block server had died 45 s before the rest. The million files' point took 89 s |
+| `ARestore`, with `-measure 1000000`, all in one shard, and 800 saves a second. Both stores ran side by side, in memory | A device read an evicted file at 21 s from SeaweedFS and 20 s from a directory, and every block was back at 50 and 46 s. The oldest save that was lost was 19 s old in both, though one block server had died 45 s before the rest. The million files came faster than one keeper uploads them: their point took another 88 and 76 s |
 | `AThousandDamagedObjects`, on both stores | While the servers had their blocks, all were replaced in 4 and 5 s. When they had not, all 1,000 were named, and no wrong byte was read |
 | `ColdReads`, with 100 ms added to SeaweedFS | One request for each file of 8 KiB, and 131 ms for the slowest. Most had been fetched ahead. 1 GiB at 155 MB/s |
 | `Appends` | 2 MiB of a log takes 386 KB, and 60 appends of 1 KiB add 43 KB |
+
+### A point after a backlog
+
+On a machine with a load of 100 to 400, that restore took 163 s, and the shard had made no point in the last 50 s. Its newest had a million blocks still to be shelved, which a restore does at a keeper's pace.
+The next had to look up each row that their upload had changed, long after those had left the cache.
+
+Now a keeper copies such rows as it goes, and a point with over 16,384 uploads makes the next one due at once. Taking the cut again, in place of publishing it, was not built: in a long overload that halves the points.
+The figures above are with this change and on a quiet machine, so its own gain was not measured. `TestABacklogHoldsUpNeitherARestoreNorTheNextPoint` counts it.
 
 ## Saves beside the vault
 
@@ -159,7 +169,19 @@ The price is lag: 21 s, from 10.
 | The vault on the servers' disk | 113 against 16.1; 74 against 16.7 | 15.0 against 15.4; 20.9 against 16.6 |
 | In memory | 34 against 15.4 | 15.0 against 17.6 |
 
-Cut off, the p99 was 16 to 19 ms against 15 to 17, before this change. An outage of ten minutes has not been measured.
+The test now has no vault before and after, and each part lasts 15 s. With the vault in memory, as if it were another machine:
+
+| p99, ms | None | Up | Cut off | Catching up | None again |
+|---|---|---|---|---|---|
+| The host kept the processors waiting for 397 s | 126.7 | 32.9 | 19.7 | 60.5 | 14.3 |
+| For 54 s | 14.7 | 15.4 | 14.5 | 55.2 | 17.5 |
+| For 77 s | 14.3 | 14.5 | 15.7 | 50.9 | 15.7 |
+| For 2 s, with its memory touched beforehand | 14.4 | 14.7 | 13.4 | 19.9 | 13.8 |
+
+Leaving out the first, that is +1 to +5% when up, and -7 to +10% when cut off, against the first column. Nothing was changed for it. Catching up costs more, and is not paced: that would keep saves out of the vault for longer.
+
+With `-outage 600 -largest 16384`, on a busy machine, the lag was back at 11 s within 53 s of a ten-minute outage and its 480,000 blocks. Meanwhile the p99 reached 260 ms.
+That run says nothing of the p99 during the outage: the machine ran out of memory for another reason and stalled for 30 s, and two saves failed.
 
 Not tried: a limit on objects in flight, which shortens the burst's queue but not the burst; and shorter cycles, which multiply the requests of a quiet shard.
 
