@@ -45,7 +45,7 @@ It has one shard, and its block servers are a map. Salts are random, so a seed d
 
 3,000 seeds pass. An earlier 3,000 found the note that passed for a wrong key, below. With patches, the two worlds that have real stores passed 540 and 180 seeds.
 
-The `TestRemoving…` tests take 44 defences out of the source, in every run of CI. Seeds notice 33, all within 120. For the other eleven it runs the races that package `keeper` stages, at the cost of a build each.
+The `TestRemoving…` tests take 44 defences out of the source, in every run of CI. Seeds notice 33, all within 160. For the other eleven it runs the races that package `keeper` stages, at the cost of a build each.
 Known seeds were the alternative, but any change to the code gives a seed another schedule.
 
 Half the seeds now also aim faults at the moment between a decision and its act. With `-rare`, seeds are left to notice nine of the eleven:
