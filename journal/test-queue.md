@@ -66,3 +66,9 @@ A profile of 487 jobs is flat. Nearly each case has a cluster of its own, of nin
 Only sharing a cluster among cases would halve the cost, and then one case's leftovers could hide another's fault.
 
 **A test of time ran on the real clock by mistake,** and failed a whole run with 100 ms against 75. It was written for the simulated clock, and its name happened to match the pattern that picks three of the gateway's tests for a second run. Those are now named in full. Its limit on the simulated clock is unchanged.
+
+## The race detector crashed on a simulated clock
+
+Twice a test died inside Go's runtime, once with `ThreadSanitizer: CHECK failed` ([an open bug of Go's](https://github.com/golang/go/issues/78156)). The runtime's source shows a way: a timer that is already due runs on its caller's thread, under a context of the detector's that the whole bubble shares. Two at once corrupt it.
+A copy of the runtime that printed each such timer's caller was run on samples of four packages. Of 535, `link`'s first dial had 492, and a crowd of devices makes those at one instant. Such waits now go through `clock.After`. Of the rest, 42 were `require.Eventually`'s ticks, which one goroutine reads.
+Neither crash was reproduced, so the cause is inferred. Patching the runtime for the tests was weighed, and would tie them to one version of Go.

@@ -29,3 +29,14 @@ func Doze(ctx context.Context, news <-chan struct{}) {
 	case <-ctx.Done():
 	}
 }
+
+// After is time.After for a wait that may be over already. It then starts no timer:
+// on a simulated clock, two that are due at once on two threads crash the race detector.
+func After(d time.Duration) <-chan time.Time {
+	if d > 0 {
+		return time.After(d)
+	}
+	due := make(chan time.Time, 1)
+	due <- time.Now()
+	return due
+}

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"vouch/internal/clock"
 	"vouch/internal/identity"
 	"vouch/internal/rpc"
 	"vouch/internal/wire"
@@ -73,7 +74,7 @@ func (c *Client) connect(ctx context.Context, addresses []string, problem func(e
 	for running := 0; running > 0 || untried > 0; {
 		var next <-chan time.Time
 		if len(addresses) > 0 {
-			next = time.After(max(time.Until(due), c.untilHandshake()))
+			next = clock.After(max(time.Until(due), c.untilHandshake()))
 		}
 		select {
 		case <-ctx.Done():

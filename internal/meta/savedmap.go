@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"vouch/internal/clock"
 	"vouch/internal/wire"
 )
 
@@ -67,7 +68,7 @@ func (s *Server) saveMap(m *wire.ClusterMap) {
 	f.mu.Unlock()
 	select {
 	case <-written:
-	case <-time.After(time.Until(due)):
+	case <-clock.After(time.Until(due)):
 	}
 }
 

@@ -12,6 +12,6 @@ import (
 // One actor runs at a time, so the race detector can find nothing here, and it
 // makes a seed fifty times slower.
 func TestWithoutTheRaceDetector(t *testing.T) {
-	output, err := exec.CommandContext(t.Context(), "go", "test", "-race=false", "-count=1", ".").CombinedOutput()
+	output, err := exec.CommandContext(t.Context(), "go", "test", "-race=false", "-count=1", "-timeout=25m", ".").CombinedOutput()
 	require.NoError(t, err, "%s", output)
 }

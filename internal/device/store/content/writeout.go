@@ -69,7 +69,7 @@ func (v *Version) AwaitWriteOut(deadline time.Time) {
 	if done != nil {
 		select {
 		case <-done:
-		case <-time.After(time.Until(deadline)):
+		case <-clock.After(time.Until(deadline)):
 		}
 	}
 }
