@@ -3,6 +3,8 @@ package content
 import (
 	"sync"
 	"time"
+
+	"vouch/internal/clock"
 )
 
 // A large file goes to the disk while it is being written, so that its sync has little left
