@@ -77,7 +77,7 @@ The lone save's program calls no fsync, so it gained nothing that shows, and mis
 
 ## Safety
 
-8,056 faults of the campaign from seed 52000000, on *Fsyncs*, poisoned and lost nothing.
+The campaign found no violation in 8,056 faults from seed 52000000 with *Fsyncs*, nor in 6,157 from 52100000 with every change.
 
 ## Left
 
