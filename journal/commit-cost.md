@@ -128,6 +128,9 @@ Three more rounds of the first, third and fifth, on a busy machine, showed no or
 
 The first seconds of a flood carry about half as many commits as the last. In one profile the gateways were then 93% busy, with page faults 8% and handshakes 2.5%, and the rest much as later. So most of that is the mix of folders.
 
+**No tenfold workload has been played whole.** One needs over 22 GB for its devices' queued saves, about 45 GB of blocks, and ten minutes. A start on `tenfold-shards.toml` was ended when it had nearly filled a shared machine's memory.
+With a burst of 7 s that workload had none late, and a p99 of 518 ms from the acknowledgment. So neither 90% of capacity nor 1 s for quiet folders is shown.
+
 ### The few that are late
 
 `tenfold-gateways.toml`, with bursts of 7 and 5 s, had two and three late deliveries. The three were traced, and have one cause. A colleague deleted a file while this device's own save of it waited for its turn, so the device went on showing that save.
