@@ -83,3 +83,29 @@ A model that had written neither change read both.
 | `MissingRequest`s in the gateway's tests carry lengths | As strict, with one more case: none is refused. Each length is its block's, and no assertion changed. "Ragged hashes" has a length, so it is still refused for its hash. Both senders of the sixth and seventh releases give lengths |
 
 `cmd/vouch/early` would clash with `heap.Tighten` if that began before the first collection: it would save 400%, and restore that for good. Only a metadata server calls it, and three had each collected within 0.1 s of starting. A client's or a gateway's own percentage can be overwritten once, until its next collection.
+
+## The changes after `de0ad409`
+
+A model that had written none of them read each changed or deleted line of the tests, workloads, checkers and scripts. It ran nothing.
+
+### Weaker
+
+| Test | Change | Verdict |
+|---|---|---|
+| `TestAFloodInAFewFoldersDelaysNoOthers`, at the shards | Its limit rose from 300 ms to 1,500 | Raised to fit the product: the model's p99 went from 116 ms to 1,452. [The trade](commit-cost.md) is recorded, and listed as open. No marked test keeps the old limit |
+| `TestAShardsQueueDoesNotGrowInALongOverload` | From 150 ms to the limit's span and 100 ms, now 600 | The same trade. A longer span would now raise the test's limit with it |
+| `TestAFileEntersAnOfficeOnceAndSpreadsInTime` | Three cases are marked, and may take half as long again. "A 32nd" has 2.7 s, not 2.6 | The limits are looser, but the model has its older and slower network back. Listed as open |
+| `TestASparseFolderOutlastsWhatNeedsASnapshot` | Under 50 known names, where two cases required a tree of under 40 | Looser for those two. The others had no bound |
+| The independent story of browsers | Equal revisions in a row count as one, for a replaced file and for an upload that was tried again | For the replaced file that holds even after one try, so a doubled revision passes there. The rest is stricter |
+
+### Changed with their rules
+
+- Four tests went with the steering of a shard's limit: of two late folders, of a standing queue, of `QueuedNs`, and of the run queue's gauge.
+- A new entry can no longer be called `.vouchpast`. One from an earlier release is still tested.
+- The workloads of tenfold load are unchanged, but for comments.
+
+### As strict, or stricter
+
+Marks were removed from tests that now require the right answer. The checker's new counts sort late deliveries, and excuse none.
+The vault's eleven rare defences, which CI skipped, are now removed in every run, and its simulation excuses fewer recalls.
+The campaign's seed 54001280 must now be clean. The marked test in its place uses `known.Races`, so it also passes if its bug does not show.
