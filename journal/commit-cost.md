@@ -68,7 +68,7 @@ With those times the model drains 103 commits of 2,000 in 10 s.
 Gone with it are the probes of two run queues, the leader's report in each reply, the rule for stalls and the rule of two folders.
 On the fleet, shards were then no limit, and the drain ended at 135 s where it had at 167. That was one run on other machines, with eight cores for each metadata server and other changes too.
 
-**It has a price, and two tests' limits were raised for it.** Where one shard is itself the limit, its queue is now half a second and every gateway's floor.
+**It has a price: two tests now miss their limits, and are marked.** Looser limits beside those keep it from growing. Where one shard is itself the limit, its queue is now half a second and every gateway's floor.
 
 | In the model | Before | After |
 |---|---|---|

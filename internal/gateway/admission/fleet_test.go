@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"vouch/internal/testbed/known"
 )
 
 const (
@@ -237,6 +239,9 @@ func TestAFloodInAFewFoldersDelaysNoOthers(t *testing.T) {
 			t.Log(len(f.quiet), p99(f.quiet))
 			require.Greater(t, len(f.quiet), 12*3*capacity/4*9/10)
 			require.Less(t, p99(f.quiet), most)
+			if limit == "shards" {
+				known.Fails(t, longQueue, queuedUnder(300*time.Millisecond, p99(f.quiet)))
+			}
 		})
 	}
 }

@@ -1,11 +1,14 @@
 package admission
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"vouch/internal/testbed/known"
 )
 
 func TestAShardThatIsUnevenButHasNoQueueHoldsNoCommitBack(t *testing.T) {
@@ -50,6 +53,16 @@ func TestAShardsQueueDoesNotGrowInALongOverload(t *testing.T) {
 	}
 	f.runUntil(f.now.Add(time.Minute))
 	require.Less(t, took, shard.limit.Span+100*time.Millisecond)
+	known.Fails(t, longQueue, queuedUnder(150*time.Millisecond, took))
+}
+
+const longQueue = "a full shard's queue is long"
+
+func queuedUnder(goal, took time.Duration) error {
+	if took < goal {
+		return nil
+	}
+	return fmt.Errorf("%s: %v, against %v", longQueue, took, goal)
 }
 
 func TestAnotherGatewaysCommitWaitsForNoShardHere(t *testing.T) {
