@@ -223,6 +223,7 @@ func browsers(t *telling, ann, _ user) {
 	for i, size := range sizes {
 		t.claim("nor a cut new file", false, b.upload(fmt.Sprint("new/", i), brokenAfter(rand.N(size)), size, seen, ""))
 	}
+	replacements := 0
 	t.claim("each download meanwhile is one whole save", []string{}, readWhile(func() (string, error) {
 		status, text, err := b.do(http.MethodGet, b.directory+"/film?download", nil, 0)
 		if status >= http.StatusInternalServerError {
@@ -230,11 +231,17 @@ func browsers(t *telling, ann, _ user) {
 		}
 		return text, err
 	}, func() {
-		soon(func() bool { return b.upload("film", strings.NewReader(after), len(after), seen, seen) })
+		soon(func() bool {
+			replacements++
+			return b.upload("film", strings.NewReader(after), len(after), seen, seen)
+		})
 	}, before, after))
 	t.sync(ann)
 	contents, _ := ann.revisions("film")
-	t.claim("the history of a replaced file", []string{brief([]byte(before)), brief([]byte(after))}, slices.Compact(contents))
+	if replacements > 1 {
+		contents = slices.Compact(contents)
+	}
+	t.claim("the history of a replaced file", []string{brief([]byte(before)), brief([]byte(after))}, contents)
 
 	// An upload whose answer was lost may have been saved, which leaves nothing exact to claim. So the race is then run again.
 	var race string
