@@ -3,7 +3,65 @@
 ## The problem
 
 Unpacking 10,000 files of 4 KiB took four times as long as on [a file system that does nothing](mount-floor/memory.c), and five times until a colleague had read them. The aim is twice.
-One goroutine answers the kernel, and does some 450 µs of bookkeeping for each file while the program waits. **Trimming took about a sixth off that. [The intake](intake.md) halves the program's own wait. No timing goal is met.**
+One goroutine answers the kernel, and does some 450 µs of bookkeeping for each file while the program waits. **Trimming took about a sixth off that. [The intake](intake.md) halves the program's own wait. No goal in seconds is met;** the untar and the checkout take about twice the floor.
+
+## The last table
+
+    journal/mount-floor/bulk.py floor=./memory now=./vouch release=./older
+
+Seconds, until the program returns / until four readers on the other device have read it all. Three runs in turn at `0e806200`, on an otherwise idle 32-core EPYC whose host starved the first.
+
+| 10,000 files | Floor | `aa67dde` | `290fff5c` | Now | Median over the floor's | Goal |
+|---|---|---|---|---|---|---|
+| Untar | 2.6, 2.9, 2.4 | 16.8/17.9, 18.5/19.8, 16.6/17.7 | 10.7/13.6, 10.9/13.9, 9.4/12.3 | 6.5/10.3, 5.1/8.1, 5.2/8.4 | 2.0 | 4/5 |
+| Eight at once | 1.3, 1.1, 1.0 | 5.9/**7.1**, 6.1/**7.5**, 5.9/**7.0** | 10.8/13.6, 12.3/15.0, 8.5/11.7 | 6.3/10.3, 4.7/7.7, 5.3/8.5 | 4.7 | 1.4 |
+| `git checkout` of 2,000 | 0.43, 0.51, 0.43 | | 2.1, 1.8, 1.5 | 1.15, 0.91, 0.92 | 2.1 | 0.9 |
+| `rm -rf` | 0.68, 0.63, 0.42 | **2.2, 2.4, 1.9** | 5.8, 4.5, 4.4 | 3.7, 3.1, 2.9 | 4.9 | 0.6 |
+| Read them cached | 0.78, 0.69, 0.61 | | 2.2, 2.2, 1.8 | 2.4, 1.9, 1.9 | 2.8 | 1.0 |
+| 1 GiB, after those | 0.46, 0.72, 0.56 | | 5.6/7.7, 1.3/2.2, 1.2/2.2 | 1.3/4.0, 1.1/2.2, 1.2/2.3 | 2.2 | |
+| A lone save, median ms | | | | 13.2, 14.2, 14.3 | | 8 |
+
+| One run each | Floor | `290fff5c` | Now | Syncthing 2.0.15 | SeaweedFS 4.18 |
+|---|---|---|---|---|---|
+| Go's sources, up to 7,000 files | 1.6 | 6.6/10.9 | 4.4/8.2 | | |
+| Untar of 1,500 | | | 0.8/1.5 | 0.1/5.8 | 7.0/7.8 |
+| Eight at once | | | 0.7/1.3 | 0.0/7.0 | 1.2/2.0 |
+| `rm -rf` of them | | | 0.3/0.7 | 0.0/2.5 | 1.3/1.4 |
+| 700 MiB | | | 0.9/1.7 | 0.3/8.0 | 1.1/2.2 |
+
+An idle device's threads woke 6.5 times a second; the goal is 20. `cp -a` and 100,000 files were not timed again.
+
+**The release's `rm -rf` takes 4.1 to 5.8 s on this machine;** its 2.3 was another's. Beside it `de0ad409` took 5.0 to 5.5, about a sixth longer. **The slow gigabyte is not the small files' doing:** in both benchmarks
+it was slow in the first round, for the release too, and then never again. We infer that it is the machine's first touch of its memory.
+
+### Each change alone
+
+5,000 files, three runs in turn. [The switches](bulk-work-switches.patch) are a patch.
+
+| | Untar | Eight at once | `rm -rf` | Cached reads | |
+|---|---|---|---|---|---|
+| Floor | 1.1, 1.2, 1.1 | 0.5, 0.5, 0.6 | 0.2, 0.3, 0.2 | 0.3, 0.4, 0.3 | |
+| `de0ad409` | 2.6, 2.9, 2.7 | 2.6, 2.5, 2.5 | 2.0, 2.1, 1.8 | 1.0, 1.0, 1.0 | |
+| Trimmed | 2.6, 3.1, 2.6 | 2.5, 2.4, 2.2 | **1.6, 1.5, 1.5** | 1.1, 1.0, 0.9 | Kept |
+| And raw system calls for requests | 3.1, 2.7, 2.7 | 2.5, 2.4, 2.4 | 1.7, 1.5, 1.5 | 1.1, 1.1, 1.0 | No gain |
+| And a profile-guided build | 3.1, 3.1, 3.1 | 2.6, 2.2, 2.3 | 1.7, 1.6, 1.6 | 1.1, 1.0, 1.1 | No gain |
+| And no bound on the intake's queue | 2.9, 2.8, 2.9 | **1.6, 1.7, 1.6** | 1.4, 1.6, 1.6 | 1.1, 1.1, 1.0 | Any other call would wait for seconds, and nothing arrives sooner |
+| And deletions that wait for `rm`, and readers that sync 2,048 arrivals | 3.2, 2.8, 3.0 | 2.6, 2.3, 2.5 | **1.1, 1.2, 1.1** | 1.1, 1.0, 1.1 | It only moves the work, and the folder's other saves wait behind it. Nothing was read sooner |
+
+The trimming was not timed part by part. A transaction's notes are written together and without reflection, an absent ignore file is looked up once, and a crowd of waiting changes wakes every 40 ms, not 5.
+By `perf` on a busy machine it took the core from 310 to 248 µs a file, and a deletion from 302 to 223. A real tree also paid 40 µs a file at 5,000, growing with its square, to compare each file with every directory's queued op. That now takes a lookup.
+
+### What stands in the way
+
+Our wrong guess was that the core bounds the untar. It bounds only the eight writers.
+
+| Goal | Measurement |
+|---|---|
+| Untar, checkout | With no bound on the queue the untar is no faster, so the answers themselves are the limit: 78 µs a file over nine requests, in logging each before it is answered and looking at the program. A floor that spins 5 µs before each answer takes 1.1 to 1.4 times as long, and 2 to 2.6 times at 15 µs. Twice the floor allows about 12 |
+| Until read elsewhere | A copier's files stay until it ends, since it may yet bring ignore rules. Sending, storing and reading them then take 3 s, where the goal leaves 1 |
+| Eight writers | One goroutine makes every call on the core, and that takes 470 µs a file there. The answers alone take 330, which is three times the floor |
+| `rm -rf` | With sending put off it is still five times the floor. Each deletion is judged, recorded and noted before its answer, in 57 µs by `perf`. Queueing deletions in the intake would overlap only the floor's own share, and was not built |
+| Cached reads | Each open records what its program has read before it is answered, in 26 µs by `perf`. Answering first would let a kill forget a reading, and so an overwrite through. A floor that is 15 µs late takes 1.3 to 1.8 times as long |
 
 ## With the intake
 

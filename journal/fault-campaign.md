@@ -350,6 +350,8 @@ The second played 32,313 faults on 1,471 devices, and poisoned nothing. **Four d
 | 55000300, in two replays of three | A good copy was held, and the campaign's person discarded it | An earlier copy had been cut off just after its last byte, held and discarded. Its bytes then counted as a held file's, though they equal a good one's. Only a file's own last save clears them. Marked |
 | 55001159, 55001337 | Three needless conflict copies | By the stories, the device's last reading was of a save on its way into a conflict copy, and a later job worked for that reader. The checker may ask too much here. Marked |
 
+With that fix, 31,124 faults from seed 56,000,001 poisoned nothing. Seed 56001208 held a good copy, which its person discarded, with the same story as 55000300. Seed 56000047 made one needless conflict copy, and is not traced.
+
 ## Limits
 
 It has one sick device, and servers that never fail. The colleague races only in the rounds with editors, where the disk neither rots nor fails,
