@@ -33,7 +33,7 @@ func TestContentThatComesLongAfterItsNewsBreaksPromiseFour(t *testing.T) {
 	const served = "vouch_gateway_served_bytes_total{source="
 	binary := build(t,
 		edit{"internal/link/subscribe.go", "update.Revisions, update.After = fresh, s.cursor", "update.Revisions, update.After = fresh, s.cursor; update.Blocks = nil"},
-		edit{"internal/link/calls.go", get, get + " firstFetch();"},
+		edit{"internal/link/resumed.go", get, get + " firstFetch();"},
 		edit{"internal/link/link.go", "type Config struct {", "var firstFetch = sync.OnceFunc(func() { time.Sleep(14 * time.Second) })\ntype Config struct {"},
 	)
 	for _, full := range []int{0, 3} {

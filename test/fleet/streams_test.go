@@ -12,7 +12,7 @@ func TestALargeFileThatStreamsKeepsPromiseFour(t *testing.T) {
 	t.Parallel()
 	// Each of the file's two blocks takes 12 s, so only its first bytes, asked for by themselves, come in time.
 	const get = "func (c *Client) Get(ctx context.Context, request *wire.GetBlockRequest, size int) (*wire.Block, error) {"
-	binary := build(t, edit{"internal/link/calls.go", get, get + " if size >= 2<<20 && c.cfg.OnUpdate != nil { time.Sleep(12 * time.Second) };"})
+	binary := build(t, edit{"internal/link/resumed.go", get, get + " if size >= 2<<20 && c.cfg.OnUpdate != nil { time.Sleep(12 * time.Second) };"})
 	workload := write(t, t.TempDir(), "w.toml", `
 duration = "1s"
 devices = 4
