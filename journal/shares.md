@@ -63,6 +63,8 @@ The code is no shorter: 1,783 lines against 1,733, with the shedding of idle con
 
 ## Left
 
+The first three and the last of these were [taken up](returning-devices.md).
+
 - **Handshakes are not ranked.** When the third zone was wiped, about 4,000 devices with no connection left waited 12 to 20 s, while gateways greeted 4,000 a second, many of them extra connections. That was most of the run's late deliveries. Mark an extra one in its TLS hello, and give it a turn last.
 - **Folders that moved to the returned zone** were heard of up to 16 s late. Its gateways' first reads of logs are the likely cause; it was not traced.
 - **A gateway that stays slow is tried too eagerly.** Load follows a share by 15 s, so it is whole again before it is loaded, and stalls for a second every 25 s. Let a share that was cut twice grow more slowly, but not after a zone's fault.

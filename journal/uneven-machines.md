@@ -1,5 +1,7 @@
 # The peak and its faults on uneven machines
 
+[A later entry](returning-devices.md) has the runs that followed.
+
 ## The questions for separate machines
 
 Each was written before its machines were borrowed.
