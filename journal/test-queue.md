@@ -67,6 +67,8 @@ Only sharing a cluster among cases would halve the cost, and then one case's lef
 
 **A test of time ran on the real clock by mistake,** and failed a whole run with 100 ms against 75. It was written for the simulated clock, and its name happened to match the pattern that picks three of the gateway's tests for a second run. Those are now named in full. Its limit on the simulated clock is unchanged.
 
+Nothing here brings a whole run near twelve minutes. The last took 24 minutes, with 6,600 s of processor time on simulated clocks and 13,900 on the real one.
+
 ## The race detector crashed on a simulated clock
 
 Twice a test died inside Go's runtime, once with `ThreadSanitizer: CHECK failed` ([an open bug of Go's](https://github.com/golang/go/issues/78156)). The runtime's source shows a way: a timer that is already due runs on its caller's thread, under a context of the detector's that the whole bubble shares. Two at once corrupt it.
