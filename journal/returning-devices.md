@@ -116,7 +116,7 @@ The limits are 30 ms for a typical save and 50 for the slowest 1%. The first col
 
 The overload did not collapse: its backlog of about 300,000 saves was gone at 130 s. But quiet folders' p99 in the burst was 43 s, and 27,548 of the late deliveries were on devices that were not starved. One save of 1.2 million failed, and we did not find out why. The cut leaves the burst whole, but makes the recovery easier.
 
-The first run also named two revisions as shown out of order. [A light device](../internal/sim/fleet/light/follow_test.go) had recorded a deletion again after the file's revival. One was traced and reproduced; the other's history was not kept.
+The first run also named two revisions as shown out of order. A light device had recorded a deletion again after the file's revival. One was traced and reproduced; the other's history was not kept.
 
 The refill ended 264 s after the wiped zone returned, and every block then had two copies.
 
