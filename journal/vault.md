@@ -72,7 +72,7 @@ Those named `Measure` are in `test/vault`, and need `-measure`. Their figures ar
 |---|---|
 | The same answers from a directory and SeaweedFS | `TestEveryBucketGivesTheSameAnswers`, and each test that uses `buckettest.Each` |
 | No content, name or hash in any object | `TestWhatEveryServerLosesComesBackFromTheVault`, `TestBlocksComeBackAndNothingShows` |
-| Saves' p99 within 10%, up and cut off. Lag returns under 60 s after ten minutes | `TestMeasureSaves`. The p99 was measured quietly only for an outage of 15 s |
+| Saves' p99 within 10%, up and cut off. Lag returns under 60 s after ten minutes | `TestMeasureSaves`. [At half the bytes](#ten-minutes-cut-off-on-a-quiet-machine), the lag and the p99 when up are met. Cut off, the p99 is 10 to 27% above that before, so **that is not shown** |
 | 200 MB/s and 5,000 blocks a second, under 1.02 bytes for each | `TestMeasureAKeeper` |
 | 3.2 times that on four times the servers | `TestMeasureKeepersScaling` |
 | 1,000 damaged objects | `TestAThousandDamagedObjectsAreHealedOrNamed`, `TestMeasureAThousandDamagedObjects`, `TestNoDamageToANoteStopsAKeeper` |
@@ -184,6 +184,36 @@ With `-outage 600 -largest 16384`, on a busy machine, the lag was back at 11 s w
 That run says nothing of the p99 during the outage: the machine ran out of memory for another reason and stalled for 30 s, and two saves failed.
 
 Not tried: a limit on objects in flight, which shortens the burst's queue but not the burst; and shorter cycles, which multiply the requests of a quiet shard.
+
+### Ten minutes cut off, on a quiet machine
+
+A model that wrote none of the vault ran this three times at `09a3e971`, alone on a 32-core AMD EPYC virtual machine whose memory had been touched beforehand. There were no other runs.
+
+    go test ./test/vault -run 'TestMeasureSaves$' -v -timeout 13m -measure 1 -outage 600 -largest 524288 -vault-in /dev/shm
+
+**It has the rate of a tenth of the peak, and half the bytes:** 800 commits a second, of 4 KiB and one in 21 of 512 KiB, so 23 MB/s in place of 46.
+The servers shared one ext4 disk, and stored 51 GB of its free 84. Whole sizes would need about 100. The vault was a directory in memory, and reached 16 GB.
+So the backlog had all of its 480,000 blocks but 14 GB in place of 28, and no block was large enough to be an object by itself.
+The directory is cut off by renaming it, so requests fail at once. A store that hangs was not timed.
+
+| p99, ms | None, 15 s | Up, 15 s | Cut off, 600 s | Catching up, each 10 s | None again, 15 s | The host kept the processors waiting for |
+|---|---|---|---|---|---|---|
+| First run | 10.6 | 10.7 | 12.1 | 28.3, 64.8, 14.7 | 14.4 | 13 s |
+| Second | 11.3 | 10.8 | 12.4 | 25.3, 46.6, 12.9 | 16.0 | 6 s |
+| Third | 10.8 | 10.5 | 13.7 | 25.8, 48.5, 11.4 | 16.6 | 6 s |
+
+| Asked | First run | Second | Third | Verdict, at this load |
+|---|---|---|---|---|
+| Up: within 10% of none before | +1% | -4% | -3% | Met |
+| Cut off: within 10% of none before | +14% | +9.7% | +27% | **Missed in two of three** |
+| The same, against none afterwards | -16% | -23% | -17% | |
+| Lag under 60 s, at 31 s after the outage | 23 s | 13 s | 22 s | Met |
+
+No save failed. The lag was 17 s before each outage, and is read every 10 s after it. Catching up took the p99 to 4 to 6 times the first column, in its worst 10 s.
+
+The miss may not be the vault's: with none, the p99 was 36 to 54% higher at the end than at the start, which is more than the margin being tested.
+But the last part is no clean control. It begins a second after `vault off`, and was slower than the 10 s before it in two runs, and barely faster in the other.
+Also, 15 s can miss a rare stall that 600 s include. A run of the same length with no vault would settle it, and the test has no such mode.
 
 ## Wrong guesses
 
