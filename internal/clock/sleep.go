@@ -40,3 +40,8 @@ func After(d time.Duration) <-chan time.Time {
 	due <- time.Now()
 	return due
 }
+
+// AfterFunc is time.AfterFunc for a wait that may be over already. Its timer is never due at once, for the reason that After gives.
+func AfterFunc(d time.Duration, f func()) *time.Timer {
+	return time.AfterFunc(max(d, time.Nanosecond), f)
+}

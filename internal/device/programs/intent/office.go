@@ -96,8 +96,7 @@ func (j *Judge) YieldNames(update *wire.Update) {
 		}
 	})
 	for _, kept := range ahead {
-		// An AfterFunc that is already due can crash Go's simulated clock under the race detector.
-		timer := time.AfterFunc(max(time.Until(kept.yieldsAt), time.Nanosecond), kept.end)
+		timer := clock.AfterFunc(time.Until(kept.yieldsAt), kept.end)
 		select {
 		case <-kept.ended:
 		case <-j.core.Context().Done():
