@@ -95,6 +95,11 @@ with 2,010,000 files and 402,000 missed, the figures were 292 and 1,383 KiB. A r
 Up to `listing.WholeFiles`, a device with room for the files lists and fetches them all, and the goals for other saves and for memory do not hold.
 At a load of 200, 100,000 files gave their first in 1.3 s, with a longest save of about 1 s and a peak of 354 to 381 MiB. A run of 1.1 million was ended after two and a half minutes, with 970,000 still to fetch.
 
+## A watch that began offline
+
+`vouch watch` said `watching` though it had not listed its directories, and their later listing cannot tell a change from a file that was there all along. So it skipped lines in silence.
+It now says so only once they are listed, which offline means waiting. The first try did nothing for a path whose way was unknown, and showed a second gap: a watched path that came in a moved directory was never listed. So the directories above it are listed too, as for a pin. An error was weighed, and would end a farm's watcher at each start during an outage. Dating each listed file against the watch's start would still miss deletions.
+
 ## Left
 
 - A return still reads one page of the log, up to 1 MiB.
@@ -104,4 +109,3 @@ At a load of 200, 100,000 files gave their first in 1.3 s, with a longest save o
 - A move above a lock in an unknown directory is undone afterwards, with a notice, and not refused.
 - After a lost index, an unpinned file that a colleague has moved meanwhile is fetched again.
 - A listing waits for all of its directory, since the device lists in another order than the servers.
-- `vouch watch` that begins offline misses changes in directories that it has yet to list.

@@ -21,8 +21,11 @@ func (d *Device) serveWatch(ctx context.Context, path string, stream *socket.Str
 			return false, err
 		}
 	}
-	release, _ := d.core.HoldNames(ctx, path) // Offline, they come once it connects.
+	release, err := d.core.HoldNames(ctx, path) // A change in a directory that is not listed makes no line.
 	defer release()
+	if err != nil {
+		return false, err
+	}
 	batches := gob.NewEncoder(stream)
 	return false, d.follow(ctx, path, func(batch []watch.Change) error { return batches.Encode(batch) })
 }

@@ -109,3 +109,20 @@ func TestARestartForgetsNoSearchAndRevivesNone(t *testing.T) {
 		}
 	}
 }
+
+func TestACrashJustAfterASearchDoesNotForgetIt(t *testing.T) {
+	eachWay(t, "the colleague's file was replaced", func(t *testing.T, s *servers, isAtOnce bool) bool {
+		a, b := s.join("a"), s.join("b")
+		script := a.shell().process
+		if a.as(script).play("stat f"); !isAtOnce {
+			time.Sleep(time.Second)
+		}
+		a.kill()
+		a.start()
+		a.connect()
+		b.play("u f")
+		settle(b, a)
+		a.as(script).tool("cp").write("f", "mine")
+		return !slices.Contains(contents(requireSame(a, b)), unread)
+	})
+}

@@ -39,7 +39,7 @@ func (c *Core) RevealLocks() {
 	}
 }
 
-// HoldNames keeps all the names at a path known, as listing.Lister.Hold does.
+// HoldNames keeps all the names at a path known, as listing.Lister.HoldForWatch does.
 func (c *Core) HoldNames(ctx context.Context, path string) (release func(), _ error) {
-	return c.listing.Hold(ctx, path)
+	return c.listing.HoldForWatch(ctx, path)
 }

@@ -82,3 +82,12 @@ func TestTwoFlippedBitsInAFileOfOnePageAreMended(t *testing.T) {
 	_, err := v.Block(r.ctx, 0)
 	known.Fails(t, ErrUnavailable.Error(), err)
 }
+
+func TestThreeFlippedBitsInAPageAreMended(t *testing.T) {
+	r := newRig(t, 1)
+	v := r.seal(r.create(r.data(2 * pageSize)))
+	r.flipBits(Path(v.ID()), 0, pageSize, 3, rand.New(rand.NewPCG(1, 0)))
+	r.offline = true
+	_, err := v.Block(r.ctx, 0)
+	known.Fails(t, ErrUnavailable.Error(), err)
+}

@@ -30,7 +30,7 @@ type background struct {
 	isWorking bool
 	failures  int
 	failure   error            // The last.
-	held      map[*string]bool // Paths that are to be listed throughout.
+	held      map[*string]bool // Paths that are to be listed throughout, and whether the directories above them are too.
 }
 
 // errand is a directory that may be wanted.
@@ -73,8 +73,8 @@ func (l *Lister) isWanted(directory tree.Key) bool {
 	} else if l.wantsAll(e.Folder) || l.Space.KeepOf(e) == entry.Keep_PINNED {
 		return true
 	}
-	for path := range l.held {
-		if own := l.Core.Path(e) + "/"; *path == "" || strings.HasPrefix(own, *path+"/") {
+	for path, withWay := range l.held {
+		if own := l.Core.Path(e) + "/"; *path == "" || strings.HasPrefix(own, *path+"/") || withWay && strings.HasPrefix(*path, own) {
 			return true
 		}
 	}
@@ -83,11 +83,15 @@ func (l *Lister) isWanted(directory tree.Key) bool {
 
 // Hold keeps all that is at a path listed, until release. It returns once that is so, or with why it is not yet. The core is unlocked.
 func (l *Lister) Hold(ctx context.Context, path string) (release func(), _ error) {
+	return l.hold(ctx, path, false)
+}
+
+func (l *Lister) hold(ctx context.Context, path string, withWay bool) (release func(), _ error) {
 	path, failures, isSparse := strings.Trim(path, "/"), 0, false
 	l.Core.Locked(func() {
 		_, _ = l.Core.Find(path) // It opens the way there, once a new folder has had its first page.
 		if f := tree.FolderOf(l.Core, path); path == "" || f != nil && (l.IsSparse(f) || f.Unlisted) {
-			l.held[&path], failures, isSparse = true, l.failures, true
+			l.held[&path], failures, isSparse = withWay, l.failures, true
 			l.Rescan()
 		}
 	})
@@ -96,6 +100,15 @@ func (l *Lister) Hold(ctx context.Context, path string) (release func(), _ error
 		return release, nil
 	}
 	return release, l.awaitWanted(ctx, failures)
+}
+
+// HoldForWatch is Hold of the directories above a path too, through which it may yet come.
+// It returns only once all are listed, or ctx ends. The core is unlocked.
+func (l *Lister) HoldForWatch(ctx context.Context, path string) (release func(), err error) {
+	if release, err = l.hold(ctx, path, true); err != nil {
+		err = l.Core.Until(ctx, func() bool { return !l.IsBusy() })
+	}
+	return release, err
 }
 
 // awaitWanted returns once all that is wanted is listed, or there have been more failures than so many. The core is unlocked.
