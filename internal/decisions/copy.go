@@ -20,7 +20,6 @@ import (
 	"regexp"
 	"slices"
 	"strconv"
-	"syscall"
 
 	"vouch/internal/disk"
 	"vouch/internal/wire"
@@ -198,12 +197,10 @@ func (c Copy) write(name string, data []byte) error {
 	} else if err := errors.Join(home.SyncDir("."), disk.WritePrivateFile(c.path(name), data)); err != nil {
 		return err
 	}
-	info, err := os.Stat(c.Home)
-	if err == nil {
-		owner := info.Sys().(*syscall.Stat_t)
-		for _, path := range []string{c.path(""), c.path(name)} {
-			_ = os.Lchown(path, int(owner.Uid), int(owner.Gid)) // Only root may.
-		}
+	root, err := os.OpenRoot(c.Home)
+	if err != nil {
+		return err
 	}
-	return err
+	disk.GiveToOwner(root, filepath.Join(Directory, name))
+	return root.Close()
 }

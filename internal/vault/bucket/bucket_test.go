@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -90,6 +91,22 @@ func TestAnAbsentDirectoryIsAnOutage(t *testing.T) {
 	requireOutage(t, open(t, bucket.Address{Place: place}), "no such file")
 	_, err := os.Stat(place)
 	require.ErrorIs(t, err, os.ErrNotExist)
+}
+
+// An administrator's commands write a few objects, which the servers' user must then read.
+func TestWhatRootPutsInADirectoryBelongsToItsOwner(t *testing.T) {
+	if os.Geteuid() != 0 {
+		t.Skip("only root can give files away")
+	}
+	const servers = 54321
+	place := t.TempDir()
+	require.NoError(t, os.Chown(place, servers, servers))
+	require.NoError(t, open(t, bucket.Address{Place: place}).Put(t.Context(), "a/b/object", []byte("x")))
+	for _, name := range []string{"a", "a/b", "a/b/object"} {
+		info, err := os.Stat(filepath.Join(place, name))
+		require.NoError(t, err)
+		require.EqualValues(t, servers, info.Sys().(*syscall.Stat_t).Uid, name)
+	}
 }
 
 func TestAStoreThatMisbehavesIsNeverTakenForLoss(t *testing.T) {

@@ -10,6 +10,8 @@ import (
 	"path"
 	"slices"
 	"strings"
+
+	"vouch/internal/disk"
 )
 
 // directory is never created here, and is opened for each call: one that is not mounted is an outage.
@@ -40,6 +42,7 @@ func (d directory) Put(ctx context.Context, name string, data []byte) error {
 		if err != nil {
 			return err
 		}
+		disk.GiveToOwner(root, name)
 		_, err = file.Write(data)
 		if err = errors.Join(err, file.Sync(), file.Close()); err != nil {
 			_ = root.Remove(name) // On a full disk it would only take room.
