@@ -44,7 +44,7 @@ var scenes = []scene{
 	}},
 	{"A race", []step{
 		{"dev2 goes offline, and both devices change the file.",
-			`vouch pause --state dev2/state; echo "budget: 1200" > dev1/mount/shared/plan.txt; echo "budget: 800" > dev2/mount/shared/plan.txt; vouch wait --state dev1/state`, ""},
+			`vouch pause --state dev2/state; sed -i s/1000/1200/ dev1/mount/shared/plan.txt; sed -i s/1000/800/ dev2/mount/shared/plan.txt; vouch wait --state dev1/state`, ""},
 		{"dev2 comes back. One save wins, and the other is a conflict copy on every device.",
 			`vouch resume --state dev2/state; vouch wait --state dev2/state; vouch wait --state dev1/state; cd dev1/mount/shared; grep budget *`, "budget: 800"},
 		{"The history is one chain of real saves.",
