@@ -46,7 +46,7 @@ func TestMeasureARestore(t *testing.T) {
 			time.Sleep(time.Until(began.Add(time.Duration(n) * time.Second / time.Duration(*saveRate))))
 			saves.Go(func() {
 				folder := wire.FolderID(uint32(1+n%16), 1000)
-				if blocks, _, err := b.commit(ctx, folder, 1, map[bool]int{true: *largest, false: *largest >> 7}[n%21 == 0]); err == nil {
+				if blocks, _, err := b.commit(ctx, folder, 1, saveSize(n, *largest)); err == nil {
 					mu.Lock()
 					defer mu.Unlock()
 					acknowledged[wire.BlockKey{Folder: folder, Hash: blocks[0].Hash}] = time.Now()

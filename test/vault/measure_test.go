@@ -7,8 +7,6 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"slices"
-	"sync"
 	"testing"
 	"time"
 
@@ -18,7 +16,6 @@ import (
 	"vouch/internal/blocks/blockclient"
 	"vouch/internal/vault/bucket"
 	"vouch/internal/vault/bucket/buckettest"
-	"vouch/internal/vault/keeper"
 	"vouch/internal/wire"
 )
 
@@ -103,12 +100,7 @@ func TestMeasureAKeeper(t *testing.T) {
 	})
 }
 
-var (
-	vaultIn  = flag.String("vault-in", "", "keep the measured vault beneath this directory, and not on the servers' disk")
-	saveRate = flag.Int("rate", 800, "measured saves a second")
-	largest  = flag.Int("largest", 1<<20, "the bytes of one measured save in 21. The others have a 128th of that")
-	outage   = flag.Int("outage", 15, "seconds for which the measured vault is cut off")
-)
+var vaultIn = flag.String("vault-in", "", "keep the measured vault beneath this directory, and not on the servers' disk")
 
 func measuredPlace(t *testing.T) string {
 	if *vaultIn == "" {
@@ -117,77 +109,4 @@ func measuredPlace(t *testing.T) string {
 	place := filepath.Join(*vaultIn, rand.Text())
 	t.Cleanup(func() { os.RemoveAll(place) })
 	return place
-}
-
-// saves makes them in an open loop over all shards until the test ends: 8 KiB, and 1 MiB for one in twenty-one.
-// The function that it returns logs the times of those that were due in the next few seconds.
-func (b *bed) saves() (report func(what string, seconds int)) {
-	type timing struct{ due, stored, done time.Time }
-	var mu sync.Mutex
-	var all []timing
-	var saves sync.WaitGroup
-	b.t.Cleanup(saves.Wait)
-	saves.Go(func() {
-		for n, began := 0, time.Now(); b.t.Context().Err() == nil; n++ {
-			due := began.Add(time.Duration(n) * time.Second / time.Duration(*saveRate))
-			time.Sleep(time.Until(due))
-			saves.Go(func() {
-				_, stored, err := b.commit(b.t.Context(), wire.FolderID(uint32(1+n%16), 1000), 1, map[bool]int{true: *largest, false: *largest >> 7}[n%21 == 0])
-				if err != nil && b.t.Context().Err() == nil {
-					b.t.Error(err)
-				}
-				mu.Lock()
-				defer mu.Unlock()
-				all = append(all, timing{due, stored, time.Now()})
-			})
-		}
-	})
-	return func(what string, seconds int) {
-		from := time.Now()
-		until := from.Add(time.Duration(seconds) * time.Second)
-		var whole, blocks, commits []time.Duration
-		for time.Sleep(time.Until(until)); len(whole) < seconds**saveRate-1; time.Sleep(100 * time.Millisecond) {
-			whole, blocks, commits = nil, nil, nil
-			mu.Lock()
-			for _, s := range all {
-				if !s.due.Before(from) && s.due.Before(until) {
-					whole, blocks, commits = append(whole, s.done.Sub(s.due)), append(blocks, s.stored.Sub(s.due)), append(commits, s.done.Sub(s.stored))
-				}
-			}
-			mu.Unlock()
-		}
-		ms := func(took []time.Duration, percent int) float64 {
-			slices.Sort(took)
-			return took[len(took)*percent/100].Seconds() * 1000
-		}
-		b.t.Logf("figure: %s: p50 %.1f ms, p99 %.1f (blocks %.1f, commit %.1f)", what, ms(whole, 50), ms(whole, 99), ms(blocks, 99), ms(commits, 99))
-	}
-}
-
-// A tenth of the peak, which never pauses. There is no vault before and after, since the servers' tables grow meanwhile.
-func TestMeasureSaves(t *testing.T) {
-	measuring(t)
-	b, place := start(t), measuredPlace(t)
-	b.keepAt(bucket.Address{Place: place})
-	b.RunAdmin("vault", "off", "--yes").OK()
-	report := b.saves()
-	time.Sleep(3 * time.Second)
-	report("no vault", 15)
-	b.keepAt(bucket.Address{Place: place})
-	time.Sleep(keeper.Gather + 2*time.Second)
-	report("vault up", 15)
-	t.Logf("figure: lag %.0f s", b.status().LagS)
-	require.NoError(t, os.Rename(place, place+".away"))
-	report("vault cut off", *outage)
-	require.NoError(t, os.Rename(place+".away", place))
-	for back := time.Now(); ; {
-		report("catching up", 10)
-		if lag := b.status().LagS; lag < 60 {
-			t.Logf("figure: lag %.0f s, %.0f s after the outage", lag, time.Since(back).Seconds())
-			break
-		}
-	}
-	b.RunAdmin("vault", "off", "--yes", "--abandon").OK()
-	time.Sleep(time.Second)
-	report("no vault", 15)
 }
