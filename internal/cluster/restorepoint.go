@@ -8,6 +8,7 @@ import (
 	"math"
 	"os"
 	"path/filepath"
+	"strings"
 	"time"
 
 	"vouch/internal/backup"
@@ -143,7 +144,7 @@ func (a *Admin) ClaimPoint(ctx context.Context, place string) (_ backup.Source, 
 	key, err := vault.LoadKey(filepath.Join(home, vault.KeyFile))
 	if err != nil {
 		return nil, "", err
-	} else if absolute, _ := filepath.Abs(place); place != key.Place && absolute != key.Place {
+	} else if absolute, _ := filepath.Abs(place); strings.TrimRight(place, "/") != strings.TrimRight(key.Place, "/") && absolute != key.Place {
 		return nil, "", fmt.Errorf("this cluster was set up for the vault at %s", key.Place)
 	}
 	v, err := vault.Open(key)

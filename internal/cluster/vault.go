@@ -76,6 +76,11 @@ func (a *Admin) InitVault(ctx context.Context, at bucket.Address, keyPath string
 		return err
 	}
 	unclaimed := err != nil
+	if unclaimed {
+		if err := checkPoints(ctx, v, shards); err != nil {
+			return err
+		}
+	}
 	if errors.Is(err, vault.ErrEmpty) {
 		if why := a.canDoWithoutVault(ctx, shards); errors.Is(why, ErrOnlyCopy) {
 			return fmt.Errorf("%w, and the present one may have the only copy of some files. Copy its objects there first", err)
@@ -114,6 +119,20 @@ func hasLostNote(ctx context.Context, v *vault.Vault, self vault.Owner) bool {
 	return err == nil && own != nil
 }
 
+// checkPoints lets them stand in for the owner's note. A cluster that claimed another's vault would delete its objects as strays.
+func checkPoints(ctx context.Context, v *vault.Vault, shards []*wire.VaultPage) error {
+	switch _, _, err := points.Find(ctx, v, math.MaxInt64); {
+	case errors.Is(err, points.ErrNone):
+		return nil
+	case errors.Is(err, vault.ErrKey), err == nil && !slices.ContainsFunc(shards, hasVault):
+		return fmt.Errorf("%s has the restore points of a vault that this cluster does not use: choose another place", v.Place)
+	default:
+		return err
+	}
+}
+
+func hasVault(shard *wire.VaultPage) bool { return shard.State.Attached() }
+
 // checkNewest keeps a key that lacks a secret from being copied over the servers', which may be the last to have it.
 func checkNewest(v *vault.Vault, keyPath string, shards []*wire.VaultPage) error {
 	for _, shard := range shards {
@@ -142,7 +161,7 @@ var errCold = onlyCopy("Run 'vouch admin vault set --local-for forever', and wai
 
 // canDoWithoutVault asks the block servers too. The shards know neither of lost disks, nor what they let go before a rollback.
 func (a *Admin) canDoWithoutVault(ctx context.Context, shards []*wire.VaultPage) error {
-	if !slices.ContainsFunc(shards, func(p *wire.VaultPage) bool { return p.State.Attached() }) {
+	if !slices.ContainsFunc(shards, hasVault) {
 		return nil
 	} else if slices.ContainsFunc(shards, func(p *wire.VaultPage) bool { return p.State.GetColdObjects() > 0 }) {
 		return errCold
@@ -252,7 +271,7 @@ func (a *Admin) vaultShards(ctx context.Context) ([]*wire.VaultPage, *wire.Vault
 	if err != nil && rpc.CodeOf(err) != rpc.Invalid { // A server that lacks the call has none.
 		return nil, nil, err
 	}
-	if at := slices.IndexFunc(shards, func(p *wire.VaultPage) bool { return p.State.Attached() }); at >= 0 {
+	if at := slices.IndexFunc(shards, hasVault); at >= 0 {
 		return shards, shards[at].State, nil
 	}
 	return nil, nil, ErrNoVault

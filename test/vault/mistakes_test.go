@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"vouch/internal/vault/bucket"
+	"vouch/internal/vault/bucket/buckettest"
 	"vouch/internal/wire"
 )
 
@@ -68,4 +69,48 @@ func TestAVaultOutlastsItsOwnersNote(t *testing.T) {
 	b.load(at.Place)
 	b.requireBlock("only in the vault")
 	b.RunAdmin("vault", "verify").OK()
+}
+
+// Its audit would take the first cluster's objects for strays, and delete them.
+func TestASecondClusterDoesNotClaimAVaultWhoseOwnersNoteIsLost(t *testing.T) {
+	t.Parallel()
+	b, at := start(t), bucket.Address{Place: t.TempDir()}
+	first := filepath.Join(t.TempDir(), "first")
+	require.NoError(t, os.CopyFS(at.Place, os.DirFS("testdata/v8/vault")))
+	require.NoError(t, vaultKey(t, "testdata/v8/vault.key").Save(first))
+	note := filepath.Join(at.Place, "owners", "00000000000000000000")
+	const refusal = "has the restore points of a vault that this cluster does not use"
+
+	require.NoError(t, os.Truncate(note, 10))
+	b.RunAdmin("vault", "init", at.Place, "--key", first).Fails(1, refusal)
+	require.NoError(t, os.Remove(note))
+	b.RunAdmin("vault", "init", at.Place, "--key", first).Fails(1, refusal)
+	b.init(at).Fails(1, refusal)
+	b.init(bucket.Address{Place: t.TempDir()}).OK()
+	b.init(at).Fails(1, refusal)
+	require.NoFileExists(t, note)
+}
+
+func TestWhatIsNotGivenOfAnAddressComesFromTheKey(t *testing.T) {
+	t.Parallel()
+	b, at := start(t), buckettest.Seaweed(t)
+	at.Region = "eu-west-1"
+	b.keepAt(at)
+	b.Device(1).Write("plate", "saved before the credentials changed")
+	b.flush()
+	expire := func() {
+		key := vaultKey(t, b.key)
+		key.SecretKey = "expired"
+		require.NoError(t, key.Save(b.key))
+	}
+	expire()
+	b.RunAdmin("vault", "init", at.Place, "--key", b.key, "--credentials", b.credentials(at)).OK()
+	require.Equal(t, at, vaultKey(t, b.key).Address)
+
+	expire()
+	b.Shutdown("dev1")
+	b.destroy(at.Place, "--credentials", b.credentials(at))
+	b.load(at.Place + "/")
+	b.requireBlock("saved before the credentials changed")
+	b.RunAdmin("restore", "load", at.Place).Fails(1, "no restore from a vault is under way")
 }

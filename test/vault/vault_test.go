@@ -62,19 +62,22 @@ func (b *bed) connect() {
 	b.admin, b.folder = admin, shared.Id
 }
 
+func (b *bed) credentials(at bucket.Address) (path string) {
+	path = filepath.Join(b.t.TempDir(), "credentials")
+	require.NoError(b.t, os.WriteFile(path, fmt.Appendf(nil, "[default]\naws_access_key_id = %s\naws_secret_access_key = %s\n", at.AccessKey, at.SecretKey), 0o600))
+	return path
+}
+
 func (b *bed) init(at bucket.Address) testbed.Result {
 	args := []string{"vault", "init", at.Place, "--key", b.key}
 	if at.Endpoint != "" {
-		credentials := filepath.Join(b.t.TempDir(), "credentials")
-		require.NoError(b.t, os.WriteFile(credentials, fmt.Appendf(nil, "[default]\naws_access_key_id = %s\naws_secret_access_key = %s\n", at.AccessKey, at.SecretKey), 0o600))
-		args = append(args, "--endpoint", at.Endpoint, "--region", at.Region, "--credentials", credentials)
+		args = append(args, "--endpoint", at.Endpoint, "--region", at.Region, "--credentials", b.credentials(at))
 	}
 	return b.RunAdmin(args...)
 }
 
 func (b *bed) shareKey(path string, servers ...string) {
-	key, err := vault.LoadKey(path)
-	require.NoError(b.t, err)
+	key := vaultKey(b.t, path)
 	for _, name := range servers {
 		require.NoError(b.t, key.Save(filepath.Join(b.Dir, name, vault.KeyFile)))
 	}
@@ -126,10 +129,14 @@ func cat(d testbed.Device, name string) testbed.Result {
 	return d.Run("cat", d.Path(name), "--revision", history[len(history)-1].Revision)
 }
 
-func open(t *testing.T, path string) *vault.Vault {
+func vaultKey(t *testing.T, path string) *vault.Key {
 	key, err := vault.LoadKey(path)
 	require.NoError(t, err)
-	v, err := vault.Open(key)
+	return key
+}
+
+func open(t *testing.T, path string) *vault.Vault {
+	v, err := vault.Open(vaultKey(t, path))
 	require.NoError(t, err)
 	return v
 }

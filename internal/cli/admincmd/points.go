@@ -156,9 +156,7 @@ func pointRestoreFlags(cmd *cobra.Command) func(place string) (*cluster.PointRes
 		if err != nil {
 			return nil, err
 		}
-		if bucket.IsS3(place) && bucket.IsS3(key.Place) && !readdressed {
-			key.Place = place
-		} else if key.Address, err = address(place); err != nil {
+		if key.Address, err = address(place, key.Address); err != nil {
 			return nil, err
 		}
 		how := &cluster.PointRestore{Key: key, AtNs: math.MaxInt64, Rehearsal: *rehearse, Warn: teller(cmd)}

@@ -14,6 +14,7 @@ import (
 	"vouch/internal/cluster"
 	"vouch/internal/config"
 	"vouch/internal/identity"
+	"vouch/internal/vault/bucket"
 )
 
 func restoreCommand() *cobra.Command {
@@ -87,6 +88,8 @@ func restoreLoadCommand() *cobra.Command {
 	return connected(cmd, func(ctx context.Context, admin *cluster.Admin, args []string) error {
 		if admin.RestoresPoint() {
 			return loadPoint(ctx, cmd, admin, args[0], *except)
+		} else if bucket.IsS3(args[0]) {
+			return fmt.Errorf("no restore from a vault is under way in %s: give --admin the directory that 'vouch admin restore init' wrote", admin.Dir)
 		}
 		archive, err := backup.Open(args[0])
 		if err != nil {

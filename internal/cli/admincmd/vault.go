@@ -1,6 +1,7 @@
 package admincmd
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -25,22 +26,26 @@ func vaultCommand() *cobra.Command {
 	return group("vault", "Keep an encrypted copy in an S3-compatible store", initVaultCommand(), vaultStatusCommand(), verifyVaultCommand(), setVaultCommand(), rotateVaultCommand(), vaultOffCommand())
 }
 
-// addressFlags returns what reads them, for a place.
-func addressFlags(cmd *cobra.Command) func(place string) (bucket.Address, error) {
+// addressFlags returns what reads them, for a place. Those that are not given stay as they were.
+func addressFlags(cmd *cobra.Command) func(place string, was bucket.Address) (bucket.Address, error) {
 	endpoint := cmd.Flags().String("endpoint", "", "the store's `URL`, such as https://s3.eu-west-1.amazonaws.com")
-	region := cmd.Flags().String("region", "us-east-1", "the bucket's region")
+	region := cmd.Flags().String("region", "", "the bucket's region (default: the key's, or us-east-1)")
 	credentials := cmd.Flags().String("credentials", "", "a `file` with aws_access_key_id and aws_secret_access_key")
-	return func(place string) (a bucket.Address, err error) {
+	return func(place string, was bucket.Address) (a bucket.Address, err error) {
 		if !bucket.IsS3(place) {
 			if strings.Contains(place, "://") || *endpoint+*credentials != "" {
 				return a, cliutil.Usagef("name the vault as s3://BUCKET/PREFIX, or as a directory with no --endpoint or --credentials")
 			}
 			a.Place, err = filepath.Abs(place)
 			return a, err
-		} else if *endpoint == "" || *credentials == "" {
+		} else if !bucket.IsS3(was.Place) && (*endpoint == "" || *credentials == "") {
 			return a, cliutil.Usagef("an S3 store needs --endpoint and --credentials")
 		}
-		a = bucket.Address{Place: place, Endpoint: *endpoint, Region: *region}
+		a = was
+		a.Place, a.Endpoint, a.Region = place, cmp.Or(*endpoint, was.Endpoint), cmp.Or(*region, was.Region, "us-east-1")
+		if *credentials == "" {
+			return a, nil
+		}
 		text, err := os.ReadFile(*credentials)
 		if err != nil {
 			return a, err
@@ -65,7 +70,11 @@ func initVaultCommand() *cobra.Command {
 	}
 	address, key := addressFlags(cmd), cmd.Flags().String("key", "", "the key's `file`, which is made if it does not exist")
 	return long(cmd, func(ctx context.Context, admin *cluster.Admin, args []string) error {
-		at, err := address(args[0])
+		var was bucket.Address
+		if made, err := vault.LoadKey(*key); err == nil { // InitVault reports one that cannot be read.
+			was = made.Address
+		}
+		at, err := address(args[0], was)
 		if err != nil {
 			return err
 		} else if *key == "" {
