@@ -81,12 +81,8 @@ func (a *Admin) InitVault(ctx context.Context, at bucket.Address, keyPath string
 			return err
 		}
 	}
-	if errors.Is(err, vault.ErrEmpty) {
-		if why := a.canDoWithoutVault(ctx, shards); errors.Is(why, ErrOnlyCopy) {
-			return fmt.Errorf("%w, and the present one may have the only copy of some files. Copy its objects there first", err)
-		} else if why != nil {
-			return why
-		}
+	if errors.Is(err, vault.ErrEmpty) && slices.ContainsFunc(shards, hasVault) { // Their locations and points would pass for that place's.
+		return fmt.Errorf("%w, and the present one may have the only copy of some files. Copy its objects there first, or begin anew with 'vouch admin vault off'", err)
 	}
 	if err := key.Save(keyPath); err != nil { // Before anything is sealed with it.
 		return err

@@ -47,6 +47,11 @@ func (d *Demo) followVault(ctx context.Context, key *vault.Key) error {
 	if err == nil && place == key.Place {
 		err = d.admin.InitVault(ctx, bucket.Address{Place: d.Vault}, d.VaultKey)
 	}
+	if errors.Is(err, vault.ErrEmpty) { // The copy was made without it.
+		if err = d.admin.EndVault(ctx, false); err == nil {
+			err = d.admin.InitVault(ctx, bucket.Address{Place: d.Vault}, d.VaultKey)
+		}
+	}
 	key.Place = d.Vault
 	return cmp.Or(unlessRefused(err), key.Save(d.VaultKey))
 }

@@ -32,4 +32,11 @@ func TestADemoKeepsAVaultAndItsCopyKeepsAnother(t *testing.T) {
 	require.Empty(t, b.decrypted())
 	b.key = filepath.Join(original, filepath.Base(b.VaultKey))
 	require.Equal(t, []string{"in both"}, b.decrypted())
+
+	b.Stop()
+	require.NoError(t, exec.Command("rm", "-r", b.Vault).Run())
+	b.Dir += " without its vault"
+	require.NoError(t, exec.Command("mv", copied, b.Dir).Run())
+	b.Resume(0)
+	b.RunAdmin("backup").OK()
 }

@@ -3,10 +3,12 @@ package vault
 import (
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"vouch/internal/testbed"
 	"vouch/internal/vault/bucket"
 	"vouch/internal/vault/bucket/buckettest"
 	"vouch/internal/wire"
@@ -113,4 +115,74 @@ func TestWhatIsNotGivenOfAnAddressComesFromTheKey(t *testing.T) {
 	b.load(at.Place + "/")
 	b.requireBlock("saved before the credentials changed")
 	b.RunAdmin("restore", "load", at.Place).Fails(1, "no restore from a vault is under way")
+}
+
+func TestALoadThatCannotReadAShardSaysSoAndGoesOnLater(t *testing.T) {
+	t.Parallel()
+	b, at := start(t), bucket.Address{Place: t.TempDir()}
+	b.keepAt(at)
+	b.Device(1).Write("plate", "in the vault")
+	b.flush()
+	b.Shutdown("dev1")
+	b.destroy(at.Place)
+	notes := filepath.Join(at.Place, "meta", "00000000000000000000", "2")
+	require.NoError(t, os.Rename(notes, notes+".away"))
+	b.RunAdmin("restore", "load", at.Place).Fails(1, "the object is damaged")
+	require.NoError(t, os.Rename(notes+".away", notes))
+	b.load(at.Place)
+	b.requireBlock("in the vault")
+}
+
+// Until the keepers had audited it, the place would pass for current, and a backup would name objects that it lacks.
+func TestAnEmptyPlaceIsNotTakenForTheVault(t *testing.T) {
+	t.Parallel()
+	b, at := start(t), bucket.Address{Place: t.TempDir()}
+	b.keepAt(at)
+	b.Device(1).Write("plate", "uploaded twice")
+	b.flush()
+	b.Shutdown("dev1")
+	empty := bucket.Address{Place: t.TempDir()}
+	b.init(empty).Fails(1, "begin anew with 'vouch admin vault off'")
+	require.Equal(t, at, vaultKey(t, b.key).Address)
+
+	b.RunAdmin("vault", "off", "--yes").OK()
+	b.keepAt(empty)
+	b.RunAdmin("backup").OK()
+	b.destroy(empty.Place)
+	b.load(empty.Place)
+	b.requireBlock("uploaded twice")
+}
+
+// The manual gives both ways.
+func TestWithColdBlocksARehearsalIsCheckedAndAMistakenTakeoverUndone(t *testing.T) {
+	t.Parallel()
+	b := &bed{Bed: testbed.Start(t, 1), t: t}
+	b.key = b.VaultKey
+	b.connect()
+	b.Device(1).Write("plate", "only in the vault")
+	b.Sync()
+	b.Shutdown("dev1")
+	b.shed()
+	b.RunAdmin("backup").OK()
+
+	t.Run("rehearsal", func(t *testing.T) {
+		inner := *b
+		inner.t = t
+		rehearsal := inner.beside("--rehearse")
+		testbed.Run(t, "admin", "--admin", rehearsal, "vault", "set", "--local-for", "forever").OK()
+		testbed.Run(t, "admin", "--admin", rehearsal, "fsck", "--repair").OK()
+	})
+	t.Run("takeover", func(t *testing.T) {
+		inner := *b
+		inner.t = t
+		testbed.Run(t, "admin", "--admin", inner.beside(), "backup").OK()
+	})
+	owners, err := filepath.Glob(filepath.Join(b.Vault, "owners", "*"))
+	require.NoError(t, err)
+	require.Len(t, owners, 2)
+	for _, dir := range []string{"points", "meta", "owners"} {
+		require.NoError(t, os.RemoveAll(strings.Replace(owners[1], "/owners/", "/"+dir+"/", 1)))
+	}
+	b.soon("the vault is the first cluster's again", func() bool { return b.RunAdmin("vault", "verify").Code == 0 })
+	b.requireBlock("only in the vault")
 }

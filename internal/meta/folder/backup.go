@@ -37,9 +37,11 @@ func Restored(entries iter.Seq[pages.Entry], restore *wire.Restore) iter.Seq[pag
 			state := shardState(stored)
 			state.Format, state.Epoch, passed = max(state.Format, formats.Forks), RestoredEpoch(restore), true
 			state.Era, state.Fork = 0, restore.Number // Its log is a new one.
-			if restore.FromVault {
+			switch {
+			case state.Vault == nil: // Also if the entries have ended early, which their source reports.
+			case restore.FromVault:
 				state.Vault = catalog.Restored(state.Vault)
-			} else if state.Vault != nil { // It has moved on since, and may be a living cluster's.
+			default: // It has moved on since, and may be a living cluster's.
 				state.Vault = catalog.Detached(state.Vault)
 			}
 			kv.Save(stored, key, state)
