@@ -45,7 +45,7 @@ A shard that has gone back takes for warm what the servers have dropped since. `
 | **Ask the block servers** | Chosen. `collect.Unheld` wants two copies of each retained block, in two zones, by the servers' indexes |
 
 It stamps the copies, since a delete whose floor was raised before the point of the rollback is still obeyed. It does not resume, since a rollback could come between two runs.
-The price is a probe for each block, where there was none. Moving to an empty place makes the same check.
+The price is a probe for each block, where there was none. `vault init` refuses an empty place, so beginning anew makes the same check.
 
 ## Disk for 2 PB, projected
 
@@ -62,4 +62,4 @@ Nothing near that size has been run. The 18.5 TB is the design's estimate, and t
 - A commit lists at most 65,536 blocks as inherited. Past that, 256 GiB, they need stamps, and so are recalled.
 - A read of a cold block asks three servers. A commit that inherits some asks every server, once for each 4,096.
 - There is no reading ahead within an object: each small file is one request.
-- A cluster whose vault has been taken over gets its blocks back through the census, and then needs `vault off --abandon`.
+- A cluster whose vault has been taken over gets its blocks back through the census, and then needs `vault off --abandon`. Within a week it can instead [take the vault back](../docs/vault.md#restoring-a-destroyed-cluster).

@@ -104,6 +104,30 @@ A model that had written none of this read it, and used it on SeaweedFS with col
 | Devices were shown the store's address, in errors | Gateways leave it out |
 | `vouch status` called a quarantined copy lost again. `drop-history` was a wrong guess: the file had been renamed or saved | It follows the file, and says if that has been saved since |
 
+## The runbook, and mistakes
+
+Another model that had written none of it followed the manual on SeaweedFS, with nine servers, two devices and 419 files. It had read the keeper's code and that of `restore init` by then, but typed only the runbook's commands.
+Every server was killed, and the files' author never came back. **It worked at the first try.** The load took 1.2 s. A new device had every file with the right hash, and the history.
+A save that no point had came back from its device, and `cluster status`, `backup` and `fsck` exited 0.
+
+It then made these mistakes, once each. No wrong byte was read, and nothing was lost. [Four faults](bugs/an-administrators-mistakes-with-the-vault.md) were fixed.
+
+| Mistake | Result |
+|---|---|
+| Another vault's key, one from before a rotation, or a file that is no key | Refused by `restore init`. No older point is taken instead |
+| A wrong bucket, prefix, authority, secret or endpoint; a time before the oldest point | Refused, with the cause |
+| A second cluster at the same place, with its own key or the first one's | Refused. **Fixed:** not if the owner's note was lost |
+| Credentials that only read | A rehearsal works. A restore stops at its claim. **Fixed:** `--credentials` alone |
+| The old cluster starts again, and drops points | It is told that the vault has been taken over |
+| A load killed at four moments, with `restore open` after each | Refused until a load has finished |
+| The store dies during a load | **Fixed:** a panic. The next load went on |
+| The new cluster is destroyed after its load, with no point of its own | Restored again from the earlier one |
+| A full store, with cold blocks, a purge, a drop and a restore | Saves go on, and each command names the cause. With room, all caught up and the purged bytes went. Dropping points cannot make that room, since it must write |
+| A restore to before a purge | The purge is repeated |
+| `init`, `set`, `verify`, `drop` and `off` in a rehearsal | Each is refused, or makes no progress and says why |
+| A rehearsal without `--rehearse`, with cold blocks | The living cluster raises an alarm. Deleting the newcomer's notes gave the vault back |
+| The bucket is emptied, and `vault init` run again | **Fixed:** it passed for current |
+
 ## What S3 is relied on for
 
 | Behaviour | Read in | Tested on SeaweedFS |
