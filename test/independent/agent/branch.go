@@ -10,12 +10,47 @@ import (
 	"strings"
 	"syscall"
 
+	"vouch/test/independent/record"
 	"vouch/test/independent/story"
 )
 
-// playBranch plays the stories that harm servers, on a small cluster within the office's machine.
+// playBranch plays the stories that harm servers.
 func (a *agent) playBranch(ctx context.Context) error {
 	const name = "branch"
+	return a.onBranch(ctx, name, func(stage story.Stage) error {
+		ann, bob, err := cast(stage)
+		for n := 0; err == nil && n < len(story.Apart); n++ {
+			stage.Play(story.Apart[n], fmt.Sprint(name, n), ann, bob)
+		}
+		return err
+	})
+}
+
+// makeVault has the cluster under load keep a vault, which soon has the only copy of each block.
+func (a *agent) makeVault(stage story.Stage) error {
+	if err := (story.Vault{AdminDir: a.layout.Admin}).Make(stage.Admin); err != nil {
+		return err
+	}
+	_, err := stage.Admin("vault", "set", "--local-for", "5s", "--outlasts-a-site")
+	return err
+}
+
+// playRehearsal restores that vault.
+func (a *agent) playRehearsal(ctx context.Context, live story.Stage) error {
+	const name = "rehearsal"
+	witness, err := live.Enrol("witness", "witnessed", record.Folder)
+	if err != nil {
+		return err
+	}
+	return a.onBranch(ctx, name, func(stage story.Stage) error {
+		stage.Folder = "witnessed"
+		stage.Play(story.Rehearsal(story.Vault{AdminDir: a.layout.Admin}), name, witness, witness)
+		return nil
+	})
+}
+
+// onBranch runs a small cluster within the office's machine, for as long as play does.
+func (a *agent) onBranch(ctx context.Context, name string, play func(story.Stage) error) error {
 	branch := *a
 	branch.layout = Layout{Data: filepath.Join(a.layout.Data, name)}
 	branch.node.Mount, branch.Records = a.node.Mount+"."+name, filepath.Join(a.Records, name)
@@ -39,12 +74,5 @@ func (a *agent) playBranch(ctx context.Context) error {
 			return err
 		}
 	}
-	ann, bob, err := cast(stage)
-	if err != nil {
-		return err
-	}
-	for n, apart := range story.Apart {
-		stage.Play(apart, fmt.Sprint(name, n), ann, bob)
-	}
-	return nil
+	return play(stage)
 }

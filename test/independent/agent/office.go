@@ -21,7 +21,7 @@ type office struct {
 }
 
 // playOffice plays the stories over and over, at least once each, on devices
-// that nothing befalls but the servers' faults. A long run also plays those of access, and those that need a cluster of their own.
+// that nothing befalls but the servers' faults. A long run also plays those aside, and those that need a cluster of their own.
 func (a *agent) playOffice(ctx context.Context) error {
 	o := &office{agent: a}
 	defer o.close()
@@ -30,23 +30,31 @@ func (a *agent) playOffice(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	if a.Vault {
+		if err := a.makeVault(stage); err != nil {
+			return err
+		}
+	}
 	sleep(ctx, time.Until(a.Start))
 	var beside sync.WaitGroup
-	var branchErr, accessErr, waysErr error
+	var branchErr, asideErr, waysErr error
 	beside.Go(func() { waysErr = a.playWays(ctx) })
 	if a.Long() {
 		beside.Go(func() { branchErr = a.playBranch(ctx) })
-		beside.Go(func() { accessErr = a.playAccess(ctx) })
+		beside.Go(func() { asideErr = a.playAside(ctx) })
 	}
 	for n := 0; (n < len(story.All) || time.Since(a.Start) < a.Duration) && ctx.Err() == nil; n++ {
 		stage.Play(story.All[(n+int(a.Seed%64))%len(story.All)], fmt.Sprint("story", n), ann, bob)
 	}
 	beside.Wait()
+	if a.Vault {
+		branchErr = errors.Join(branchErr, a.playRehearsal(ctx, stage))
+	}
 	stage.Play(story.Last, "last", ann, bob)
 	e := record.Event{Start: time.Now(), Final: &record.Final{}}
 	e.Final.Stories, err = story.List(bob.Mount)
 	a.rec.Finish(e, err)
-	return errors.Join(err, branchErr, accessErr, waysErr)
+	return errors.Join(err, branchErr, asideErr, waysErr)
 }
 
 func cast(stage story.Stage) (ann, bob story.Device, err error) {

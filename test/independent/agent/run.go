@@ -56,6 +56,9 @@ type Run struct {
 	Pace     time.Duration // an application's mean rest between saves
 	// Often makes rare combinations common: these faults are preferred, and every device fails in every slot.
 	Often []record.FaultKind
+	// Vault gives the cluster one. That would hide a lost block, so it is not the default.
+	Vault bool
+	Vast  bool // also plays story.Vast, which takes minutes
 }
 
 // Long reports whether the run also plays what CI has no time for.

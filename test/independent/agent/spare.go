@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"vouch/test/independent/record"
+	"vouch/test/independent/story"
 )
 
 // playSpare adds a server of each role in turn, lets it serve, and retires it
@@ -47,6 +48,11 @@ func (a *agent) visit(ctx context.Context, role string, n int, leaves time.Time,
 	err := a.during(&record.Fault{Kind: record.Join, Detail: name}, func() error {
 		if _, err := a.admin(ctx, "server", "add", name, dir, "--role", role, "--address", fmt.Sprint(a.node.Host, ":", port), "--zone", a.node.Host); err != nil {
 			return err
+		}
+		if a.Vault && role == "block" {
+			if err := eventually(ctx, "the vault's key", func() error { return story.Vault{AdminDir: a.layout.Admin}.GiveKey(dir) }); err != nil {
+				return err
+			}
 		}
 		return errors.Join(process.start(), eventually(ctx, name, func() error { return ready(ctx, server) }))
 	})

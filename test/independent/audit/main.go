@@ -23,7 +23,7 @@ const usage = `usage:
   audit plan -vouch PROGRAM -dir DIR -data DIR HOST...  plan a run on separate machines
   audit node -layout FILE -records DIR -start UNIX [run flags] NAME
   audit check [-skew 250ms] RECORD...
-run flags: -seed N -for DURATION -pace DURATION -often FAULT,FAULT`
+run flags: -seed N -for DURATION -pace DURATION -often FAULT,FAULT -vault -vast`
 
 func main() {
 	ctx, stop := signal.NotifyContext(context.Background(), syscall.SIGINT, syscall.SIGTERM)
@@ -51,6 +51,8 @@ func dispatch(ctx context.Context, args []string) error {
 	flags.Uint64Var(&run.Seed, "seed", 1, "chooses the faults and the saves")
 	flags.DurationVar(&run.Duration, "for", time.Minute, "how long load and faults last")
 	flags.DurationVar(&run.Pace, "pace", 200*time.Millisecond, "an application's mean rest between saves")
+	flags.BoolVar(&run.Vault, "vault", false, "keep a vault in -dir, let blocks go cold, and restore it at the end")
+	flags.BoolVar(&run.Vast, "vast", false, "in a long run, also fill a folder until its names are on demand")
 	often := flags.String("often", "", "faults to prefer, such as old-index,full-disk,rot")
 	if err := flags.Parse(args[1:]); err != nil {
 		return err

@@ -99,7 +99,7 @@ func (f *facts) repairWaits(wait *event) bool {
 // checkClaims judges the stories. One may stop early only if two of the servers that it uses were out.
 func (c *checker) checkClaims() {
 	for _, e := range c.claims {
-		apart := e.Claim.Topic == record.Disasters || e.Claim.Topic == record.LargeFiles
+		apart := slices.Contains([]record.Topic{record.Disasters, record.LargeFiles, record.Vault}, e.Claim.Topic)
 		from := e.Start
 		// A gateway may still be looking for the servers just after they are all back.
 		if strings.Contains(e.Err, unreachable) {

@@ -144,6 +144,10 @@ const (
 	Shares      Topic = "a share spreads only whole saves"
 	Past        Topic = "the past reads as it was"
 	LargeFiles  Topic = "a large file outlasts crashes and rot"
+	Vault       Topic = "the vault brings everything back"
+	Outputs     Topic = "declared outputs are replaced freely"
+	Transfers   Topic = "transfers resume, and cost what changed"
+	Names       Topic = "names on demand are never wrong"
 )
 
 // Claim is what the manual says that a story's user will find, and what they found.

@@ -41,10 +41,13 @@ var All = []Story{
 }
 
 // Apart lists the stories that harm servers themselves, and so need a cluster of their own.
-var Apart = []Story{{record.LargeFiles, largeFile}, {record.Disasters, disasters}}
+var Apart = []Story{{record.LargeFiles, largeFile}, {record.Disasters, disasters}, {record.Vault, vault}}
 
-// Access lists the stories in which someone loses a folder.
-var Access = []Story{{record.Sites, neighbours}, {record.People, people}}
+// Aside lists the stories that are played once, beside the others, on devices of their own.
+var Aside = []Story{{record.Sites, neighbours}, {record.People, people}, {record.Outputs, outputs}, {record.Transfers, transfers}}
+
+// Vast is played aside too, in a run that has the time to make 200,000 files.
+var Vast = Story{record.Names, names}
 
 // Ways lists the stories of the other ways into a folder.
 var Ways = []Story{{record.Browsers, browsers}, {record.Shares, shares}, {record.Past, past}}
@@ -210,13 +213,17 @@ func (u user) status() (status record.Status) {
 
 // write saves text under name. It reads first, because this one process stands
 // for many programs, and none of them is a stale editor.
-func (u user) write(name, text string) {
-	must(os.MkdirAll(filepath.Dir(u.at(name)), 0o755))
+func (u user) write(name, text string) { must(u.save(name, text)) }
+
+func (u user) save(name, text string) error {
+	if err := os.MkdirAll(filepath.Dir(u.at(name)), 0o755); err != nil {
+		return err
+	}
 	_, _ = os.ReadFile(u.at(name))
 	// Another story's fork would keep the file open until its exec, and so join this save to the next.
 	syscall.ForkLock.RLock()
 	defer syscall.ForkLock.RUnlock()
-	must(os.WriteFile(u.at(name), []byte(text), 0o644))
+	return os.WriteFile(u.at(name), []byte(text), 0o644)
 }
 
 func (u user) read(name string) string { return brief(got(os.ReadFile(u.at(name)))) }
