@@ -33,19 +33,19 @@ func (d *device) rearrange(ctx context.Context, dice *rand.Rand) {
 			return nil
 		})
 		at := func(name string) string { return filepath.Join(d.folder(), name) }
-		move := func(from, to string) {
-			_ = unix.Renameat2(unix.AT_FDCWD, at(from), unix.AT_FDCWD, at(to), unix.RENAME_NOREPLACE)
-		}
 		switch roll := dice.IntN(12); {
 		case roll < 2 && len(dirs) < 20:
 			_ = os.Mkdir(at(newDirectory(dice, pick(dice, "", pick(dice, dirs...)))), 0o755)
 		case roll < 3:
 			_ = unix.Rmdir(at(pick(dice, dirs...)))
 		case roll < 6:
-			move(pick(dice, dirs...), newDirectory(dice, pick(dice, "", pick(dice, dirs...))))
+			Move(at(pick(dice, dirs...)), at(newDirectory(dice, pick(dice, "", pick(dice, dirs...)))))
 		case roll < 8 && len(leaves) > 0:
 			leaf := pick(dice, leaves...)
-			move(leaf, filepath.Join(pick(dice, dirs...), filepath.Base(leaf)))
+			// The agent is the parent of every killed writer, so a file that it moved itself would rightly be marked as their marker.
+			if err := system("/proc/self/exe", "move", at(leaf), at(filepath.Join(pick(dice, dirs...), filepath.Base(leaf)))); err != nil {
+				panic(err)
+			}
 		case roll < 10 && len(leaves) > 0:
 			if own := slices.DeleteFunc(leaves, func(leaf string) bool {
 				return !strings.Contains(leaf, d.node.Name) || strings.Contains(leaf, "conflict")
@@ -60,6 +60,11 @@ func (d *device) rearrange(ctx context.Context, dice *rand.Rand) {
 			d.unpack(ctx, dice, at(pick(dice, dirs...)), record.LeafPrefix, pick(dice, 1, 1, 1, 1, 1, 1, 1, 16))
 		}
 	})
+}
+
+// Move renames a file or a directory, unless another device's change is in the way.
+func Move(from, to string) {
+	_ = unix.Renameat2(unix.AT_FDCWD, from, unix.AT_FDCWD, to, unix.RENAME_NOREPLACE)
 }
 
 // unpack has one program write new files as fast as it can.

@@ -79,6 +79,9 @@ func dispatch(ctx context.Context, args []string) error {
 		return run.Play(ctx, flags.Arg(0))
 	case "check":
 		return judge(flags.Args(), *skew)
+	case "move":
+		agent.Move(flags.Arg(0), flags.Arg(1))
+		return nil
 	case "program":
 		return agent.Program(flags.Arg(0), flags.Arg(1))
 	}

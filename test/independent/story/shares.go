@@ -111,6 +111,7 @@ func shares(t *telling, ann, _ user) {
 	}, before, after))
 	contents, _ := ann.revisions("film")
 	t.claim("the history of a replaced file", []string{brief([]byte(before)), brief([]byte(after))}, contents)
+	t.claim("and its last save shows", brief([]byte(after)), ann.read("film")) // Unread, it would outlast its deletion.
 	ann.remove("film")
 
 	ann.write("stale", "ann's")
