@@ -47,13 +47,12 @@ func (a *agent) playOffice(ctx context.Context) error {
 		stage.Play(story.All[(n+int(a.Seed%64))%len(story.All)], fmt.Sprint("story", n), ann, bob)
 	}
 	beside.Wait()
-	if a.Vault {
-		branchErr = errors.Join(branchErr, a.playRehearsal(ctx, stage))
-	}
 	stage.Play(story.Last, "last", ann, bob)
 	e := record.Event{Start: time.Now(), Final: &record.Final{}}
 	e.Final.Stories, err = story.List(bob.Mount)
-	a.rec.Finish(e, err)
+	if a.rec.Finish(e, err); a.Vault {
+		err = errors.Join(err, a.playRehearsal(ctx, stage))
+	}
 	return errors.Join(err, branchErr, asideErr, waysErr)
 }
 

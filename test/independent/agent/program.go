@@ -21,16 +21,17 @@ type outcome struct {
 	Err  string
 }
 
-// Program does the jobs on its standard input. Each program is a process of its
+// Program does the jobs on descriptor 3. Each program is a process of its
 // own, because Vouch takes a save's parent from what its process read, and so
 // that it can be killed. On any failure it dies by a signal: half a file that is
-// closed normally counts as a save.
+// closed normally counts as a save. Jobs do not come on standard input: the agent
+// reads every file, so whatever it fed would rightly be marked with any of them.
 func Program(recordFile, node string) error {
 	rec, err := record.Open(recordFile, node)
 	if err != nil {
 		return err
 	}
-	app, jobs, outcomes := application{rec: rec, id: rand.Uint64()}, json.NewDecoder(os.Stdin), json.NewEncoder(os.Stdout)
+	app, jobs, outcomes := application{rec: rec, id: rand.Uint64()}, json.NewDecoder(os.NewFile(3, "jobs")), json.NewEncoder(os.Stdout)
 	for {
 		var job Job
 		if err := jobs.Decode(&job); errors.Is(err, io.EOF) {
@@ -62,7 +63,9 @@ type program struct {
 func (a *agent) launch() *program {
 	cmd := exec.Command("/proc/self/exe", "program", a.recordFile(), a.node.Name)
 	cmd.Stderr = os.Stderr
-	jobs, inErr := cmd.StdinPipe()
+	theirs, jobs, inErr := os.Pipe()
+	defer theirs.Close()
+	cmd.ExtraFiles = []*os.File{theirs}
 	outcomes, outErr := cmd.StdoutPipe()
 	if err := errors.Join(inErr, outErr, cmd.Start()); err != nil {
 		panic(err)
