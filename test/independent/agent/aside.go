@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
-	"slices"
 	"sync"
 	"time"
 
@@ -13,11 +12,7 @@ import (
 )
 
 // playAside plays its stories side by side, since they mostly wait. Their devices are in no other story.
-func (a *agent) playAside(ctx context.Context) error {
-	all := story.Aside
-	if a.Vast {
-		all = append(slices.Clone(all), story.Vast)
-	}
+func (a *agent) playAside(ctx context.Context, name string, latest time.Duration, all ...story.Story) error {
 	errs := make([]error, len(all))
 	var stories sync.WaitGroup
 	for i, aside := range all {
@@ -25,15 +20,13 @@ func (a *agent) playAside(ctx context.Context) error {
 			o := &office{agent: a}
 			defer o.close()
 			stage := o.stage(ctx)
-			stage.Folder = fmt.Sprint("aside", i)
+			stage.Folder = fmt.Sprint(name, i)
 			var host story.Device
-			if host, errs[i] = stage.Enrol(fmt.Sprint("host", i), stage.Folder); errs[i] != nil {
+			if host, errs[i] = stage.Enrol("host-"+stage.Folder, stage.Folder); errs[i] != nil {
 				return
 			}
 			// Each seed has its stories meet other faults.
-			if aside.Topic != story.Vast.Topic {
-				sleep(ctx, time.Until(a.Start)+upTo(rand.New(rand.NewPCG(a.Seed, uint64(i))), a.Duration/2))
-			}
+			sleep(ctx, time.Until(a.Start)+upTo(rand.New(rand.NewPCG(a.Seed, uint64(i))), latest))
 			stage.Play(aside, stage.Folder+"-story", host, host)
 		})
 	}

@@ -36,12 +36,15 @@ func (a *agent) playOffice(ctx context.Context) error {
 		}
 	}
 	sleep(ctx, time.Until(a.Start))
-	var beside sync.WaitGroup
-	var branchErr, asideErr, waysErr error
+	var beside, lasting sync.WaitGroup
+	var branchErr, asideErr, vastErr, waysErr error
 	beside.Go(func() { waysErr = a.playWays(ctx) })
 	if a.Long() {
 		beside.Go(func() { branchErr = a.playBranch(ctx) })
-		beside.Go(func() { asideErr = a.playAside(ctx) })
+		beside.Go(func() { asideErr = a.playAside(ctx, "aside", a.Duration/2, story.Aside...) })
+	}
+	if a.Vast { // It may outlast the other devices' patience.
+		lasting.Go(func() { vastErr = a.playAside(ctx, "vast", time.Second, story.Vast) })
 	}
 	for n := 0; (n < len(story.All) || time.Since(a.Start) < a.Duration) && ctx.Err() == nil; n++ {
 		stage.Play(story.All[(n+int(a.Seed%64))%len(story.All)], fmt.Sprint("story", n), ann, bob)
@@ -53,7 +56,8 @@ func (a *agent) playOffice(ctx context.Context) error {
 	if a.rec.Finish(e, err); a.Vault {
 		err = errors.Join(err, a.playRehearsal(ctx, stage))
 	}
-	return errors.Join(err, branchErr, asideErr, waysErr)
+	lasting.Wait()
+	return errors.Join(err, branchErr, asideErr, vastErr, waysErr)
 }
 
 func cast(stage story.Stage) (ann, bob story.Device, err error) {

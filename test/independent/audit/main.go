@@ -52,7 +52,7 @@ func dispatch(ctx context.Context, args []string) error {
 	flags.DurationVar(&run.Duration, "for", time.Minute, "how long load and faults last")
 	flags.DurationVar(&run.Pace, "pace", 200*time.Millisecond, "an application's mean rest between saves")
 	flags.BoolVar(&run.Vault, "vault", false, "keep a vault in -dir, let blocks go cold, and restore it at the end")
-	flags.BoolVar(&run.Vast, "vast", false, "in a long run, also fill a folder until its names are on demand")
+	flags.BoolVar(&run.Vast, "vast", false, "also fill a folder until its names are on demand")
 	often := flags.String("often", "", "faults to prefer, such as old-index,full-disk,rot")
 	if err := flags.Parse(args[1:]); err != nil {
 		return err

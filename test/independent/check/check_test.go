@@ -199,6 +199,15 @@ func (s *story) loseSeal(kill, setAside float64) {
 	s.quarantine = append(s.quarantine, record.Item{ID: "q2", Path: "shared/" + name, Shape: later, Time: at(setAside)})
 }
 
+// pauseInRead has dev2 pause from second 52.5 to 55, and fail a read from some second until 53, and one more.
+func (s *story) pauseInRead(begun float64) {
+	s.add("dev2", 52.5, record.Event{Fault: &record.Fault{Kind: record.CutOff}}).End = at(55)
+	s.log[len(s.log)-1].Time = at(50)
+	e := s.read("dev2", begun, content.Empty)
+	e.End, e.Err = at(53), eio
+	s.read("dev2", 54, content.Empty).Err = eio
+}
+
 // honest has two saves in a row, a third that loses a race, and a killed writer.
 func honest() *story {
 	s := &story{bytes: map[string]content.Shape{}, files: map[string]content.Shape{}}
@@ -255,9 +264,10 @@ func oldDrafts(pattern record.Pattern, fsync bool, seconds float64) func(*story)
 
 func TestHonestRecordsPass(t *testing.T) {
 	for what, tell := range map[string]func(*story){
-		"as it is":                   func(*story) {},
-		"a read nine seconds behind": func(s *story) { s.saveLater(); s.read("dev2", 60, second) },
-		"a late read while cut off":  func(s *story) { s.saveLater(); s.fault("dev2", 58, record.CutOff); s.read("dev2", 66, second) },
+		"as it is":                                     func(*story) {},
+		"a read nine seconds behind":                   func(s *story) { s.saveLater(); s.read("dev2", 60, second) },
+		"a late read while cut off":                    func(s *story) { s.saveLater(); s.fault("dev2", 58, record.CutOff); s.read("dev2", 66, second) },
+		"a pause while a colleague's revision is read": func(s *story) { s.saveLater(); s.pauseInRead(52) },
 		"a wait while the file is held": func(s *story) {
 			s.save("dev1", 31, 5, second, later)
 			s.revise("r4", "r2", name, later)
@@ -438,6 +448,8 @@ func TestDoctoredRecordsFail(t *testing.T) {
 			s.command("dev2", 6, record.Command{Name: "quarantine", Quarantine: []record.Item{{ID: "q0", Shape: first}}})
 		}},
 		{"a read fails for no reason", Available, func(s *story) { s.read("dev2", 50, content.Absent).Err = "input/output error" }},
+		{"a file that was first opened in a pause fails", Available, func(s *story) { s.saveLater(); s.pauseInRead(52.8) }},
+		{"a file that a wait had brought fails in a pause", Available, func(s *story) { s.saveLater(); s.wait("dev2", 51.5); s.pauseInRead(52) }},
 		{"an evicted file fails online", Available, func(s *story) {
 			s.command("dev2", 49, record.Command{Name: "evict"})
 			s.read("dev2", 50, content.Empty).Err = eio

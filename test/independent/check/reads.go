@@ -205,11 +205,40 @@ func (c *checker) checkError(e *event, name string) {
 	// What arrives at a full disk is kept on demand until there is room.
 	lacking := c.rotted(e.Node, name, time.Time{}, e.End) || c.onDemand(e.Node) ||
 		c.struck(e.Node, append([]record.FaultKind{record.FullDisk}, setBack...), c.lastWait(e.Node, e.Start), e.End)
-	unfetched := eio && (lacking && !c.undisturbed(e, e.Start.Add(-reconnecting)) || c.rottedUnsent(e, name))
+	unfetched := eio && (lacking && !c.undisturbed(e, e.Start.Add(-reconnecting)) || c.rottedUnsent(e, name) || c.pausedInMidRead(e))
 	// A backup that was a rotten, unsent save has no good revision to go back to.
 	backupLost := strings.HasPrefix(e.Err, "remove") && strings.Contains(e.Err, record.BackupMark) && c.rottedUnsent(e, name)
 	gone := strings.Contains(e.Err, "no such file") && (record.IsLeaf(name) || c.deletedUnder(e) || backupLost || c.notBackYet(e) || c.creationLost(e))
 	c.demand(Available, e.succeeded() || full || c.inheritsError(e) || unfetched || gone || e.refused() && c.overtaken(e), "%v", e)
+}
+
+// pausedInMidRead reports whether e met a pause that had begun while its device was reading a colleague's
+// revision of that file, which no wait had yet brought. The name may not go back, and the rest cannot come.
+func (c *checker) pausedInMidRead(e *event) bool {
+	return e.Read != nil && slices.ContainsFunc(c.faultsOf[e.Node], func(pause *event) bool {
+		return pause.Fault.Kind == record.CutOff && pause.overlaps(e.Start, e.End) && slices.ContainsFunc(c.reads, func(first *event) bool {
+			return first.Node == e.Node && first.Read.Path == e.Read.Path && first.Err != "" && !first.Start.After(e.Start) &&
+				first.overlaps(pause.Start, c.pausedBy(pause)) && c.arriving(first)
+		})
+	})
+}
+
+// pausedBy is when the command that began a cut-off returned.
+func (f *facts) pausedBy(cutOff *event) time.Time {
+	for _, e := range f.commands["pause"] {
+		if e.Node == cutOff.Node && e.overlaps(cutOff.Start, cutOff.End) {
+			return e.End
+		}
+	}
+	return cutOff.Start
+}
+
+// arriving reports whether read may have opened a colleague's revision that is newer than its device's last wait.
+func (c *checker) arriving(read *event) bool {
+	states := c.states(read.Read.Path)
+	return slices.ContainsFunc(states[c.newest(states, c.lastWait(read.Node, read.Start))+1:], func(s state) bool {
+		return s.shape != content.Absent && s.revision.Device != read.Node && s.revision.Time.Before(read.End.Add(c.skew))
+	})
 }
 
 // creationLost reports whether e's file was created on its device and never published, and a fault has since taken it.

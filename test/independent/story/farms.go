@@ -66,8 +66,10 @@ func transfers(t *telling, ann, _ user) {
 	}
 
 	guest.vouch("limit", "--download", "4MiB")
+	guest.vouch("pause") // A crash loses what was fetched before the commit: see docs/known-issues.md.
 	ann.write("film", film)
 	t.sync(ann)
+	guest.vouch("resume")
 	soon(func() bool { return received() > size/2 })
 	time.Sleep(2 * time.Second) // What has just come may not be noted yet.
 	guest.Kill()
@@ -113,6 +115,7 @@ func names(t *telling, ann, _ user) {
 	path := func(directory, file int) string { return fmt.Sprint("d", directory, "/", file) }
 	guest, ann := t.guest(ann)
 	guest.Stop()
+	ann.write("over the budget", noise(2<<20))
 	var writing sync.WaitGroup
 	errs := make([]error, writers)
 	for w := range writers {
@@ -124,11 +127,12 @@ func names(t *telling, ann, _ user) {
 	}
 	writing.Wait()
 	t.claim("no save fails", make([]error, writers), errs)
-	t.claim("they leave", true, slices.ContainsFunc(make([]int, 5), func(int) bool { _, err := ann.try("wait", "--timeout", "2m"); return err == nil }))
+	t.sync(ann)
 
-	guest = user{t, got(t.Enrol("late-"+t.name, t.name)), t.name}
+	guest = user{t, got(t.Enrol("late-"+t.name, t.Folder)), t.name}
 	defer guest.Stop()
-	guest.vouch("evict", guest.at(""))
+	guest.vouch("limit", "--disk", "1MiB")
+	t.admin("member", "add", t.name, guest.Name)
 	t.claim("the folder is only partly known", true, soon(func() bool {
 		var status struct {
 			PartlyKnown []string `json:"partly_known"`

@@ -243,6 +243,8 @@ func Rehearsal(live Vault) Story {
 				t.claim(revision.Revision+" reads the same", cat(ann), cat(bob))
 			}
 		}
-		t.admin("fsck")
+		// It has no keeper to list the objects, so every block is fetched.
+		t.admin("vault", "set", "--local-for", "forever")
+		t.admin("fsck", "--repair")
 	}}
 }
