@@ -1,0 +1,21 @@
+# The last check
+
+A model that wrote none of the product listed what the brief and the manual promise, added [checks](../test/independent/README.md) for what had none, and ran them on the round's last build.
+
+## Found before the freeze
+
+These were the first fresh seeds on the rewritten code, at `3a78f247` unless said otherwise. [Each run is listed](fresh-seeds.md#before-the-last-freeze).
+
+| Seeds | Showed | Cause | Now |
+|---|---|---|---|
+| 21005 to 21010 | A download of 48 MiB that a crash cut came again whole | The product. A file that is fetched while its author uploads it has no name until its download takes it over, and only named ones are kept. It wastes a transfer, and loses nothing | Open, with a marked test. The story now pauses its device during the upload, so it judges only a download that began after the commit |
+| 21004 | A healthy revision was quarantined from `moving/` | The product. A crash left a directory of plain copies between its two renames. `store` was then lost, so its links passed for strays | Open, with a marked test |
+| 21001 to 21003 | Healthy files were marked, as following their job's held save | The workload. The agent is the parent of every killed writer, and moved files itself. The manual marks what such a job renames | A program of its own moves them. The rule is as it was |
+| 21003, 21004, 21009 | After a power cut, most of a device's last saves were marked, the fsynced ones too | The workload. The agent reads every file, and gave each program its job on standard input. So each save was *made from* an editor's unsynced one, and shared its mark when that editor ended unseen | Jobs come on another descriptor. The rule is as it was |
+| 21003 | `EIO` during a pause, from a file whose new revision was being read as the pause began | The checker. The manual says so | The allowance of `01c00e55` is back, with a record that passes and two that fail |
+| 21002 | A deleted file came back in the share's story | The story. Its last read had come before the last save, so its deletion was rightly undone | It reads first, and claims what it finds |
+| 21005 | `fsck` cannot check cold blocks in a rehearsal | A limit: a rehearsal has no keeper | The manual says what to run, and the story does |
+| 21007 | A folder of 201,000 files was evicted as it was joined, and its names came all the same | The story. Those listings had been asked for already | The device has its budget before it joins |
+
+**A wrong guess:** that the marks after power cuts came of this round's fewer fsyncs. A build that printed each stored suspicion at the start showed one editor's, shared among twenty files.
+That is worth knowing on a farm: a dispatcher that reads a running editor's unsynced, shorter save and pipes into its jobs has their last minute's outputs marked after a power cut.
