@@ -73,6 +73,15 @@ Those stories broke no rule in these runs: 200 of their claims were judged in th
 | 1, twice; 2; 3 | The second run of 1, and 3, passed. In the others a healthy revision was quarantined after a lost index, offline, under a path that the log lacks. That fits [the open fault](bugs/a-revision-beneath-an-unsent-move-is-quarantined.md), and was not traced |
 | 4, for 90 s | Three healthy saves were marked as following a held save of their job, and one read on an undisturbed mount gave EIO. Not traced |
 
+### Before the last freeze
+
+The share's stories ran in all. [Each failure is traced](last-check.md#found-before-the-freeze). None lost a save or read a wrong byte.
+
+| Seeds | Commit | Load | Result |
+|---|---|---|---|
+| 21001 to 21004 | `3a78f247` | 25 to 230 | All failed: needless marks in each, and a share's deletion in 21002, `EIO` in 21003, and a needless quarantine in 21004 |
+| 21005 (`-vault`), 21006, 21007 (`-for 4m -pace 600ms -vast`), 21008, and 21009 and 21010 (`-for 61s -often power-cut`) | The same, with the new stories. 21009's printed its suspicions | 195 to 665 | All failed, on a download that did not resume. 21009 had a needless mark. 21005 and 21007 outlasted their devices' patience, so only their stories were judged, and 21005 was stopped |
+
 ## The campaign
 
 `vouch-sim campaign --seed N --faults 100000`.
