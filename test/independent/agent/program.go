@@ -64,10 +64,9 @@ func (a *agent) launch() *program {
 	cmd := exec.Command("/proc/self/exe", "program", a.recordFile(), a.node.Name)
 	cmd.Stderr = os.Stderr
 	theirs, jobs, inErr := os.Pipe()
-	defer theirs.Close()
 	cmd.ExtraFiles = []*os.File{theirs}
 	outcomes, outErr := cmd.StdoutPipe()
-	if err := errors.Join(inErr, outErr, cmd.Start()); err != nil {
+	if err := errors.Join(inErr, outErr, cmd.Start(), theirs.Close()); err != nil {
 		panic(err)
 	}
 	return &program{cmd, jobs, json.NewDecoder(outcomes)}
