@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/rand"
 	"fmt"
+	"io"
 	"log/slog"
 	"net"
 	"slices"
@@ -28,6 +29,7 @@ import (
 	"vouch/internal/meta/metaclient"
 	"vouch/internal/rpc"
 	"vouch/internal/rpc/rpctest"
+	"vouch/internal/sim/fleet/distance"
 	"vouch/internal/wire"
 )
 
@@ -185,7 +187,8 @@ func (g *gatewayNode) count(name string, labels ...string) (sum int) {
 type cable struct {
 	sent, received atomic.Int64
 	stalled        atomic.Pointer[func(address string) bool]
-	lateTo         atomic.Pointer[func(address string) bool] // Each write to those waits for lateWrite.
+	lateTo         atomic.Pointer[func(address string) bool]          // Each write to those waits for lateWrite.
+	farTo          atomic.Pointer[func(address string) time.Duration] // What is written there travels so long, and holds up nothing.
 	only           atomic.Pointer[string]
 	speed          atomic.Pointer[rate.Limiter] // In bytes, for all its connections and both ways.
 	slowTo         atomic.Pointer[string]       // If set, the speed holds only on the way to this address.
@@ -198,13 +201,14 @@ func (c *cable) dial(ctx context.Context, address string) (net.Conn, error) {
 		return nil, net.ErrClosed
 	}
 	conn, err := rpctest.Dial(ctx, address)
-	return &cabled{Conn: conn, cable: c, address: address}, err
+	return &cabled{Conn: conn, out: conn, cable: c, address: address}, err
 }
 
 type cabled struct {
 	net.Conn
 	cable   *cable
 	address string
+	out     io.Writer
 	closed  atomic.Bool
 }
 
@@ -249,13 +253,16 @@ func (c *cabled) Write(b []byte) (written int, err error) {
 	if late := c.cable.lateTo.Load(); late != nil && (*late)(c.address) {
 		time.Sleep(lateWrite)
 	}
+	if far := c.cable.farTo.Load(); far != nil && c.out == c.Conn && (*far)(c.address) > 0 {
+		c.out = distance.Delay(c.Conn, (*far)(c.address))
+	}
 	for written < len(b) && err == nil {
 		packet := c.packet(b[written:])
 		c.carry(len(packet))
 		c.wait()
 		c.cable.sent.Add(int64(len(packet)))
 		var n int
-		n, err = c.Conn.Write(packet)
+		n, err = c.out.Write(packet)
 		written += n
 	}
 	return written, err

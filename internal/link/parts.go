@@ -27,7 +27,7 @@ func (c *Client) GetPart(ctx context.Context, request *wire.PartRequest) (*wire.
 		if err != nil {
 			return nil, err
 		}
-		defer func() { leave(len(part.GetData())) }()
+		defer func() { leave(len(part.GetData()), 0) }()
 		return transfer(ctx, n, cargo{down: int(request.Length)}, wire.GatewayGetPart, request)
 	})
 }

@@ -19,7 +19,7 @@ func backlog(t *testing.T, roundTrip time.Duration, perSecond rate.Limit) (all, 
 		fetch := func(ctx context.Context) {
 			leave, _ := w.enter(ctx, size, true)
 			time.Sleep(roundTrip + path.ReserveN(time.Now(), size).Delay())
-			leave(size)
+			leave(size, 0)
 		}
 		var fetches sync.WaitGroup
 		for range 800 {

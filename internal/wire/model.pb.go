@@ -1451,6 +1451,7 @@ type Block struct {
 	Patch         *Patch                 `protobuf:"bytes,4,opt,name=patch,proto3" json:"patch,omitempty"`
 	Proof         []byte                 `protobuf:"bytes,95,opt,name=proof,proto3" json:"proof,omitempty"`                  // If set, data is only the part that a GetBlockRequest named.
 	SentNs        int64                  `protobuf:"varint,96,opt,name=sent_ns,json=sentNs,proto3" json:"sent_ns,omitempty"` // When a part left, by the gateway's clock.
+	HeldNs        int64                  `protobuf:"varint,40,opt,name=held_ns,json=heldNs,proto3" json:"held_ns,omitempty"` // In the reply to a GetBlockRequest: how long the gateway took over that. Earlier releases do not say.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1523,6 +1524,13 @@ func (x *Block) GetProof() []byte {
 func (x *Block) GetSentNs() int64 {
 	if x != nil {
 		return x.SentNs
+	}
+	return 0
+}
+
+func (x *Block) GetHeldNs() int64 {
+	if x != nil {
+		return x.HeldNs
 	}
 	return 0
 }
@@ -1877,7 +1885,7 @@ const file_model_proto_rawDesc = "" +
 	"\x06Cursor\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\fR\brevision\x12\x17\n" +
-	"\atime_ns\x18\x03 \x01(\x10R\x06timeNs\"\xa2\x01\n" +
+	"\atime_ns\x18\x03 \x01(\x10R\x06timeNs\"\xbb\x01\n" +
 	"\x05Block\x12\x12\n" +
 	"\x04hash\x18\x01 \x01(\fR\x04hash\x12\x12\n" +
 	"\x04data\x18\x02 \x01(\fR\x04data\x12\x1e\n" +
@@ -1886,7 +1894,8 @@ const file_model_proto_rawDesc = "" +
 	"compressed\x12\"\n" +
 	"\x05patch\x18\x04 \x01(\v2\f.vouch.PatchR\x05patch\x12\x14\n" +
 	"\x05proof\x18_ \x01(\fR\x05proof\x12\x17\n" +
-	"\asent_ns\x18` \x01(\x03R\x06sentNs\"U\n" +
+	"\asent_ns\x18` \x01(\x03R\x06sentNs\x12\x17\n" +
+	"\aheld_ns\x18( \x01(\x03R\x06heldNs\"U\n" +
 	"\x05Patch\x12\x12\n" +
 	"\x04base\x18\x01 \x01(\fR\x04base\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\rR\x04size\x12$\n" +

@@ -409,6 +409,7 @@ func (m *Block) CloneVT() *Block {
 	r.Compressed = m.Compressed
 	r.Patch = m.Patch.CloneVT()
 	r.SentNs = m.SentNs
+	r.HeldNs = m.HeldNs
 	if rhs := m.Hash; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -1049,6 +1050,9 @@ func (this *Block) EqualVT(that *Block) bool {
 		return false
 	}
 	if !this.Patch.EqualVT(that.Patch) {
+		return false
+	}
+	if this.HeldNs != that.HeldNs {
 		return false
 	}
 	if string(this.Proof) != string(that.Proof) {
@@ -2397,6 +2401,13 @@ func (m *Block) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xfa
 	}
+	if m.HeldNs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HeldNs))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc0
+	}
 	if m.Patch != nil {
 		size, err := m.Patch.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -3096,6 +3107,9 @@ func (m *Block) SizeVT() (n int) {
 	if m.Patch != nil {
 		l = m.Patch.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.HeldNs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.HeldNs))
 	}
 	l = len(m.Proof)
 	if l > 0 {
@@ -6274,6 +6288,25 @@ func (m *Block) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 40:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HeldNs", wireType)
+			}
+			m.HeldNs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HeldNs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 95:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Proof", wireType)
@@ -9814,6 +9847,25 @@ func (m *Block) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 40:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HeldNs", wireType)
+			}
+			m.HeldNs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HeldNs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 95:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Proof", wireType)

@@ -1,6 +1,10 @@
 package wire
 
-import "google.golang.org/protobuf/encoding/protowire"
+import (
+	"time"
+
+	"google.golang.org/protobuf/encoding/protowire"
+)
 
 // The messages that carry blocks implement rpc.Parted. Every member, and each of a
 // block's three servers, is then served from one copy, which must never change.
@@ -59,6 +63,13 @@ func (c *Carry) Parts() [][]byte {
 	rest := shallow(c)
 	rest.Blocks = nil
 	return withMessages(rest, 2, c.Blocks)
+}
+
+// HeldFor returns a copy that says how long a gateway took over it, which is never no time.
+func (b *Block) HeldFor(took time.Duration) *Block {
+	held := shallow(b)
+	held.HeldNs = int64(max(took, 1))
+	return held
 }
 
 // shallow copies a message, which other goroutines may be reading, but nothing that it points to.

@@ -82,7 +82,6 @@ func (m *ShardCommitReply) CloneVT() *ShardCommitReply {
 	r.Deferral = m.Deferral.CloneVT()
 	r.Unlimited = m.Unlimited
 	r.Brake = m.Brake.CloneVT()
-	r.QueuedNs = m.QueuedNs
 	r.Ticket = m.Ticket
 	r.Diverged = m.Diverged
 	if rhs := m.Outcomes; rhs != nil {
@@ -620,9 +619,6 @@ func (this *ShardCommitReply) EqualVT(that *ShardCommitReply) bool {
 		return false
 	}
 	if !this.Brake.EqualVT(that.Brake) {
-		return false
-	}
-	if this.QueuedNs != that.QueuedNs {
 		return false
 	}
 	if this.Ticket != that.Ticket {
@@ -1380,13 +1376,6 @@ func (m *ShardCommitReply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x2
 		i--
 		dAtA[i] = 0xc8
-	}
-	if m.QueuedNs != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.QueuedNs))
-		i--
-		dAtA[i] = 0x2
-		i--
-		dAtA[i] = 0xc0
 	}
 	if m.Brake != nil {
 		size, err := m.Brake.MarshalToSizedBufferVT(dAtA[:i])
@@ -2508,9 +2497,6 @@ func (m *ShardCommitReply) SizeVT() (n int) {
 		l = m.Brake.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if m.QueuedNs != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.QueuedNs))
-	}
 	if m.Ticket != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Ticket))
 	}
@@ -3478,25 +3464,6 @@ func (m *ShardCommitReply) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
-		case 40:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field QueuedNs", wireType)
-			}
-			m.QueuedNs = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.QueuedNs |= int64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		case 41:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Ticket", wireType)
@@ -6449,25 +6416,6 @@ func (m *ShardCommitReply) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
-		case 40:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field QueuedNs", wireType)
-			}
-			m.QueuedNs = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.QueuedNs |= int64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		case 41:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Ticket", wireType)

@@ -19,7 +19,8 @@ import (
 type Config struct {
 	Disk      disk.FS // Rooted at the device's state directory.
 	Remote    Remote
-	Device    string // This device's name, for the conflict copies that it names.
+	Depth     func() int // As in fetch.Queue, for Remote.
+	Device    string     // This device's name, for the conflict copies that it names.
 	Processes vfs.Processes
 	Kernel    vfs.Kernel
 	Observer  Observer

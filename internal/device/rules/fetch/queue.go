@@ -17,6 +17,9 @@ var lanes = [...]struct {
 	files int
 }{{32 << 10, 128}, {wire.MaxSmallBytes, 32}, {wire.MaxInlineBlockBytes, 8}, {math.MaxUint64, 3}}
 
+// mostDepth bounds how many times that a lane of small files may have.
+const mostDepth = 4
+
 // A lane that has no more than handful files begins them all, so that each soon has its first block and can be opened.
 const handful = 16
 
@@ -29,6 +32,8 @@ type Queue[K any] struct {
 	Online   func() bool  // Called with Lock held. Call Resume once it is true again.
 	Spawn    func(func()) // Called with Lock held.
 	Download func(K)
+	// Depth, if set, multiplies the lanes of small files, for when their fetches mostly wait. It is called with Lock held.
+	Depth func() int
 
 	lanes [len(lanes)]lane[K]
 }
@@ -50,29 +55,28 @@ func (q *Queue[K]) Add(file K, content *wire.Content) {
 
 // Resume starts what there is room for.
 func (q *Queue[K]) Resume() {
-	for i, limit := range lanes {
-		q.staff(&q.lanes[i], limit.files)
+	for i := range lanes {
+		for l := &q.lanes[i]; q.Online() && l.workers < q.needs(i); l.workers++ {
+			q.Spawn(func() { q.serve(i) })
+		}
 	}
 }
 
-func (q *Queue[K]) staff(l *lane[K], limit int) {
-	for ; q.Online() && l.workers < l.needs(limit); l.workers++ {
-		q.Spawn(func() { q.serve(l, limit) })
-	}
-}
-
-func (l *lane[K]) needs(limit int) (workers int) {
-	files := l.busy + len(l.waiting)
+func (q *Queue[K]) needs(i int) (workers int) {
+	files, limit := q.lanes[i].busy+len(q.lanes[i].waiting), lanes[i].files
 	if files <= handful {
 		return files
+	} else if q.Depth != nil && lanes[i].bytes <= wire.MaxInlineBlockBytes {
+		limit *= min(max(q.Depth(), 1), mostDepth)
 	}
 	return min(files, limit)
 }
 
-func (q *Queue[K]) serve(l *lane[K], limit int) {
+func (q *Queue[K]) serve(i int) {
 	q.Lock.Lock()
 	defer q.Lock.Unlock()
-	for len(l.waiting) > 0 && q.Online() && l.workers <= l.needs(limit) {
+	l := &q.lanes[i]
+	for len(l.waiting) > 0 && q.Online() && l.workers <= q.needs(i) {
 		file := l.waiting[0]
 		l.waiting = l.waiting[1:]
 		l.busy++
@@ -80,6 +84,7 @@ func (q *Queue[K]) serve(l *lane[K], limit int) {
 		q.Download(file)
 		q.Lock.Lock()
 		l.busy--
+		q.Resume() // The depth may have grown.
 	}
 	if l.workers--; len(l.waiting) == 0 {
 		l.waiting = nil

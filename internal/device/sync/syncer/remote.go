@@ -31,6 +31,9 @@ func (s *Syncer) fromServers(ctx context.Context, request *wire.GetBlockRequest)
 	return s.fromServersNow(ctx, request)
 }
 
+// Depth is for a fetch.Queue whose downloads call Block.
+func (s *Syncer) Depth() int { return s.link.Depth() }
+
 // takeTurn holds back a whole block that no program waits for. leave follows the fetch.
 func (s *Syncer) takeTurn(ctx context.Context, request *wire.GetBlockRequest) (leave func(came bool)) {
 	if fetch.IsAwaited(ctx) || sizeOf(request) != wire.BlockSize {

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"vouch/internal/device/rules/entry"
+	"vouch/internal/device/rules/fetch"
 	"vouch/internal/sim/check"
 	"vouch/internal/sim/workload"
 	"vouch/internal/wire"
@@ -84,9 +85,12 @@ func (d *Device) run(m *membership, key appKey, a *app) {
 	}
 }
 
-// open waits, as an application's read would, for bytes that are on their way.
+// open waits, as an application's read would, for bytes that are on their way. As in a real core, those of one block leave the queue of downloads.
 func (d *Device) open(m *membership, name string) *file {
 	if l := cmp.Or(m.coming(name), m.names[name]); l != nil {
+		if l.wanted && l.fetching == nil && d.connected && m.at(l.id, m.cursor()).held().GetSize() <= wire.BlockSize {
+			go d.download(fetch.Awaited(d.ctx), l, nil)
+		}
 		for before := l.shown; l.wanted && l.shown == before && d.connected; {
 			d.progress.Wait()
 		}
