@@ -8,9 +8,11 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 	"golang.org/x/time/rate"
 
 	"vouch/internal/gateway"
+	"vouch/internal/rpc"
 	"vouch/internal/rpc/rpctest"
 	"vouch/internal/sim/check"
 	"vouch/internal/sim/fleet/distance"
@@ -96,7 +98,29 @@ func TestNewsWaitsBehindNoMoreOfABacklogThanTheWindowOnAFullLink(t *testing.T) {
 		a.cluster.eventually(func() bool {
 			return slices.ContainsFunc(a.Recorder.Take().Folder(0).Sightings, func(s check.Sighting) bool { return s.Seq == head })
 		})
-		t.Log(a.cable.received.Load() - before)
 		require.Less(t, a.cable.received.Load()-before, int64(5<<20))
+	})
+}
+
+func TestLargeBlocksThatAreAskedForAsSmallOnesDoNotPileUpForASlowReader(t *testing.T) {
+	rpctest.Simulate(t, func(t *testing.T) {
+		const blocks = 10
+		c := startCluster(t, gateway.Limits{})
+		content := c.join("author", wire.Permission_WRITE, 1).save(random(blocks * wire.BlockSize)).Content
+		slow, dialer := &cable{}, c.enrol("reader", wire.Permission_READ)
+		slow.speed.Store(rate.NewLimiter(megabit, packetBytes))
+		dialer.Network = slow.dial
+		reader := c.raw(dialer)
+		var gets errgroup.Group
+		for _, hash := range wire.SplitHashes(content.Hashes) {
+			gets.Go(func() error {
+				_, err := wire.GatewayGet.Do(c.ctx, reader, &wire.GetBlockRequest{Folder: c.folder, Hash: hash[:], Size: 1})
+				return err
+			})
+		}
+		time.Sleep(time.Second)
+		require.Less(t, c.gateways[0].count("served_bytes_total"), blocks*wire.BlockSize*3/4)
+		slow.speed.Store(nil)
+		require.Equal(t, rpc.Overloaded, rpc.CodeOf(gets.Wait()))
 	})
 }

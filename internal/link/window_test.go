@@ -43,3 +43,32 @@ func TestAHurriedFetchWaitsBehindLittleOnASlowLink(t *testing.T) {
 	_, hurried := backlog(t, 50*time.Millisecond, 128<<10)
 	require.Less(t, hurried, 5*time.Second)
 }
+
+// mostOut returns how many of a backlog's fetches of 64 KiB are out at once. Each is held for 200 ms, if its gateway says so or not.
+func mostOut(t *testing.T, perSecond rate.Limit, told time.Duration) (most int) {
+	const size = 64 << 10
+	synctest.Test(t, func(t *testing.T) {
+		w, path := newFetchWindow(), rate.NewLimiter(perSecond, size)
+		var fetches sync.WaitGroup
+		for range 3000 {
+			fetches.Go(func() {
+				leave, _ := w.enter(t.Context(), size, false)
+				w.mu.Lock()
+				most = max(most, w.asked/size)
+				w.mu.Unlock()
+				time.Sleep(20*time.Millisecond + 200*time.Millisecond)
+				time.Sleep(path.ReserveN(time.Now(), size).Delay())
+				leave(size, told)
+			})
+		}
+		fetches.Wait()
+	})
+	return most
+}
+
+func TestAWindowDeepensOnlyByWhatIsInNoQueueOfTheLink(t *testing.T) {
+	const usual = windowBytes / (64 << 10)
+	require.Equal(t, deepest*usual, mostOut(t, 1<<30, 200*time.Millisecond))
+	require.Equal(t, usual, mostOut(t, 1<<30, 0), "a gateway of an earlier release")
+	require.Less(t, mostOut(t, 4<<20, 200*time.Millisecond), usual*3/2, "a full link")
+}
