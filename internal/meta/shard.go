@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"time"
 
 	"vouch/internal/meta/folder"
 	"vouch/internal/meta/formats"
@@ -20,6 +21,8 @@ type shardMachine struct {
 	id     uint32
 	runner *folder.Runner
 	reign  reign
+	// deciding is the time spent on commits since the last Applied. A batch takes all that waits, so this is the shard's queue.
+	deciding time.Duration
 
 	mu         sync.Mutex
 	epoch      uint64
@@ -81,6 +84,9 @@ func (m *shardMachine) Apply(tx kv.Tx, index uint64, encoded []byte) (any, error
 		return nil, err
 	}
 	history.Note(tx, command.Reign, index)
+	if len(command.Commits) > 0 { // Admitting fewer would shorten no other command.
+		defer func(began time.Time) { m.deciding += time.Since(began) }(time.Now())
+	}
 	return m.runner.Apply(tx, index, &command)
 }
 
@@ -91,6 +97,9 @@ func (m *shardMachine) Applied(results []any) {
 	size := 0
 	for _, applied := range results {
 		result := applied.(*folder.Result)
+		for _, reply := range result.Replies {
+			reply.DecidingNs = int64(m.deciding)
+		}
 		m.epoch, m.format, m.applied = result.State.Epoch, result.State.Format, result.Index
 		m.running.follow(result.State.RunningNs, m.server.cfg.Clock)
 		if result.Abridged() { // They will read it from the log, a page at a time.
@@ -109,7 +118,7 @@ func (m *shardMachine) Applied(results []any) {
 			}
 		}
 	}
-	if len(commits) != 0 {
+	if m.deciding = 0; len(commits) != 0 {
 		m.push(commits)
 	}
 }

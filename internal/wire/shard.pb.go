@@ -165,12 +165,13 @@ type ShardCommitReply struct {
 	// is no longer retained. Stamp every block with `epoch` and try again.
 	Reconfirm     bool      `protobuf:"varint,2,opt,name=reconfirm,proto3" json:"reconfirm,omitempty"`
 	Epoch         uint64    `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	Deferral      *Deferral `protobuf:"bytes,4,opt,name=deferral,proto3" json:"deferral,omitempty"`    // Nothing was committed or remembered.
-	Unlimited     bool      `protobuf:"varint,5,opt,name=unlimited,proto3" json:"unlimited,omitempty"` // The folder has no quota.
-	Brake         *Brake    `protobuf:"bytes,15,opt,name=brake,proto3" json:"brake,omitempty"`         // Set if the commit counted against the device.
-	Ticket        uint64    `protobuf:"varint,41,opt,name=ticket,proto3" json:"ticket,omitempty"`      // As in CommitReply. Nothing was committed or remembered.
-	Misformed     []byte    `protobuf:"bytes,60,opt,name=misformed,proto3" json:"misformed,omitempty"` // With `reconfirm`: blocks that were confirmed whole and are retained in layers, or the reverse.
-	Diverged      bool      `protobuf:"varint,150,opt,name=diverged,proto3" json:"diverged,omitempty"` // The log lacks the cursor. Nothing was committed or remembered.
+	Deferral      *Deferral `protobuf:"bytes,4,opt,name=deferral,proto3" json:"deferral,omitempty"`                         // Nothing was committed or remembered.
+	Unlimited     bool      `protobuf:"varint,5,opt,name=unlimited,proto3" json:"unlimited,omitempty"`                      // The folder has no quota.
+	Brake         *Brake    `protobuf:"bytes,15,opt,name=brake,proto3" json:"brake,omitempty"`                              // Set if the commit counted against the device.
+	Ticket        uint64    `protobuf:"varint,41,opt,name=ticket,proto3" json:"ticket,omitempty"`                           // As in CommitReply. Nothing was committed or remembered.
+	Misformed     []byte    `protobuf:"bytes,60,opt,name=misformed,proto3" json:"misformed,omitempty"`                      // With `reconfirm`: blocks that were confirmed whole and are retained in layers, or the reverse.
+	DecidingNs    int64     `protobuf:"varint,95,opt,name=deciding_ns,json=decidingNs,proto3" json:"deciding_ns,omitempty"` // The shard's own work on the commits that were applied together with this one. No wait counts.
+	Diverged      bool      `protobuf:"varint,150,opt,name=diverged,proto3" json:"diverged,omitempty"`                      // The log lacks the cursor. Nothing was committed or remembered.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -259,6 +260,13 @@ func (x *ShardCommitReply) GetMisformed() []byte {
 		return x.Misformed
 	}
 	return nil
+}
+
+func (x *ShardCommitReply) GetDecidingNs() int64 {
+	if x != nil {
+		return x.DecidingNs
+	}
+	return 0
 }
 
 func (x *ShardCommitReply) GetDiverged() bool {
@@ -1343,7 +1351,7 @@ const file_shard_proto_rawDesc = "" +
 	"\x06cursor\x18\x96\x01 \x01(\v2\r.vouch.CursorR\x06cursor\x12\x13\n" +
 	"\x04user\x18\xa0\x01 \x01(\tR\x04user\x12(\n" +
 	"\alayered\x18< \x03(\v2\x0e.vouch.LayeredR\alayeredB\t\n" +
-	"\a_ticket\"\xb4\x02\n" +
+	"\a_ticket\"\xd5\x02\n" +
 	"\x10ShardCommitReply\x12*\n" +
 	"\boutcomes\x18\x01 \x03(\v2\x0e.vouch.OutcomeR\boutcomes\x12\x1c\n" +
 	"\treconfirm\x18\x02 \x01(\bR\treconfirm\x12\x14\n" +
@@ -1352,7 +1360,9 @@ const file_shard_proto_rawDesc = "" +
 	"\tunlimited\x18\x05 \x01(\bR\tunlimited\x12\"\n" +
 	"\x05brake\x18\x0f \x01(\v2\f.vouch.BrakeR\x05brake\x12\x16\n" +
 	"\x06ticket\x18) \x01(\x04R\x06ticket\x12\x1c\n" +
-	"\tmisformed\x18< \x01(\fR\tmisformed\x12\x1b\n" +
+	"\tmisformed\x18< \x01(\fR\tmisformed\x12\x1f\n" +
+	"\vdeciding_ns\x18_ \x01(\x03R\n" +
+	"decidingNs\x12\x1b\n" +
 	"\bdiverged\x18\x96\x01 \x01(\bR\bdiverged\"<\n" +
 	"\bDeferral\x12\x16\n" +
 	"\x06reason\x18\x01 \x01(\tR\x06reason\x12\x18\n" +

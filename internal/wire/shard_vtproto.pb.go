@@ -83,6 +83,7 @@ func (m *ShardCommitReply) CloneVT() *ShardCommitReply {
 	r.Unlimited = m.Unlimited
 	r.Brake = m.Brake.CloneVT()
 	r.Ticket = m.Ticket
+	r.DecidingNs = m.DecidingNs
 	r.Diverged = m.Diverged
 	if rhs := m.Outcomes; rhs != nil {
 		tmpContainer := make([]*Outcome, len(rhs))
@@ -625,6 +626,9 @@ func (this *ShardCommitReply) EqualVT(that *ShardCommitReply) bool {
 		return false
 	}
 	if string(this.Misformed) != string(that.Misformed) {
+		return false
+	}
+	if this.DecidingNs != that.DecidingNs {
 		return false
 	}
 	if this.Diverged != that.Diverged {
@@ -1360,6 +1364,13 @@ func (m *ShardCommitReply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x9
 		i--
 		dAtA[i] = 0xb0
+	}
+	if m.DecidingNs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DecidingNs))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0xf8
 	}
 	if len(m.Misformed) > 0 {
 		i -= len(m.Misformed)
@@ -2504,6 +2515,9 @@ func (m *ShardCommitReply) SizeVT() (n int) {
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.DecidingNs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.DecidingNs))
+	}
 	if m.Diverged {
 		n += 3
 	}
@@ -3517,6 +3531,25 @@ func (m *ShardCommitReply) UnmarshalVT(dAtA []byte) error {
 				m.Misformed = []byte{}
 			}
 			iNdEx = postIndex
+		case 95:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DecidingNs", wireType)
+			}
+			m.DecidingNs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DecidingNs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 150:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Diverged", wireType)
@@ -6466,6 +6499,25 @@ func (m *ShardCommitReply) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Misformed = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
+		case 95:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DecidingNs", wireType)
+			}
+			m.DecidingNs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DecidingNs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 150:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Diverged", wireType)

@@ -9,8 +9,6 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"vouch/internal/testbed/known"
 )
 
 const (
@@ -73,6 +71,12 @@ func (f *fleet) after(d time.Duration, do func()) { heap.Push(&f.events, event{f
 func (f *fleet) serve(q *queue, then func()) {
 	q.free = f.now.Add(max(q.free.Sub(f.now), 0) + q.each)
 	f.after(q.free.Sub(f.now), then)
+}
+
+// decide tells half of a commit's time at its shard. A real one waits out a batch, and is told the length of its own.
+func (f *fleet) decide(shard int, then func(deciding time.Duration)) {
+	came := f.now
+	f.serve(&f.shards[shard], func() { then(f.now.Sub(came) / 2) })
 }
 
 // newFleet gives all but one kind of resource twenty times the capacity.
@@ -143,12 +147,12 @@ func (f *fleet) save(folder, side int, isQuiet bool) {
 		f.after(roundTrip, func() {
 			f.serve(&own.processor, func() {
 				carry()
-				f.serve(&f.shards[shard], func() {
+				f.decide(shard, func(deciding time.Duration) {
 					f.committed[folder]++
 					if acknowledged, f.acks = f.now, append(f.acks, f.now.Sub(began)); !f.oneWay {
 						f.deliver(own, folder, began, acknowledged, isQuiet)
 					}
-					own.line.Commit(f.now, here)
+					own.line.Commit(f.now, here, deciding)
 					arrive()
 				})
 			})
@@ -231,17 +235,13 @@ func TestTenTimesTheCapacityIsCarriedFairlyAndOnTimeAtEachLimit(t *testing.T) {
 }
 
 func TestAFloodInAFewFoldersDelaysNoOthers(t *testing.T) {
-	// A shard's queue is its limit's span and every gateway's floor. A folder's second save waits for that twice.
-	for limit, most := range map[string]time.Duration{"links": 300 * time.Millisecond, "gateways": 300 * time.Millisecond, "shards": 1500 * time.Millisecond} {
+	for _, limit := range []string{"links", "gateways", "shards"} {
 		t.Run(limit, func(t *testing.T) {
 			f := newFleet(limit)
 			f.play(5, gateways)
 			t.Log(len(f.quiet), p99(f.quiet))
 			require.Greater(t, len(f.quiet), 12*3*capacity/4*9/10)
-			require.Less(t, p99(f.quiet), most)
-			if limit == "shards" {
-				known.Fails(t, longQueue, queuedUnder(300*time.Millisecond, p99(f.quiet)))
-			}
+			require.Less(t, p99(f.quiet), 300*time.Millisecond)
 		})
 	}
 }

@@ -59,7 +59,7 @@ func (l *Limit) Steer(now time.Time, work int, delay time.Duration) {
 		return
 	}
 	excess := min(float64(max(delay, 0))/float64(l.Target)-1, 1)
-	if l.steered = max(l.size(now)-gain*excess*float64(work), float64(l.Least)); excess > 0 {
+	if l.steered = max(l.size(now)-gain*excess*float64(work), float64(l.Least)); excess >= 0 {
 		l.lateAt = now
 	}
 }

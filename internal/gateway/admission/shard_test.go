@@ -1,14 +1,11 @@
 package admission
 
 import (
-	"fmt"
 	"math/rand/v2"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"vouch/internal/testbed/known"
 )
 
 func TestAShardThatIsUnevenButHasNoQueueHoldsNoCommitBack(t *testing.T) {
@@ -20,7 +17,7 @@ func TestAShardThatIsUnevenButHasNoQueueHoldsNoCommitBack(t *testing.T) {
 	offer = func() {
 		commit := &Ticket{Work: Work{Shard: shard, Ops: 1}}
 		stored, proposed := 2*time.Millisecond+around(25*time.Millisecond), 3*time.Millisecond+around(25*time.Millisecond)
-		commit.OnTurn = func() { f.after(stored+proposed, func() { line.Commit(f.now, commit) }) }
+		commit.OnTurn = func() { f.after(stored+proposed, func() { line.Commit(f.now, commit, proposed) }) }
 		if line.Join(f.now, random.IntN(4), commit); !commit.Holds() {
 			waited++
 		}
@@ -40,9 +37,9 @@ func TestAShardsQueueDoesNotGrowInALongOverload(t *testing.T) {
 		commit := &Ticket{Work: Work{Shard: shard, Ops: 1}}
 		commit.OnTurn = func() {
 			began := f.now
-			f.serve(&f.shards[0], func() {
-				took = f.now.Sub(began)
-				line.Commit(f.now, commit)
+			f.decide(0, func(deciding time.Duration) {
+				took = max(took, f.now.Sub(began))
+				line.Commit(f.now, commit, deciding)
 				offer(folder)
 			})
 		}
@@ -51,18 +48,10 @@ func TestAShardsQueueDoesNotGrowInALongOverload(t *testing.T) {
 	for folder := range 200 {
 		offer(folder)
 	}
+	f.runUntil(f.now.Add(3 * time.Second))
+	took = 0
 	f.runUntil(f.now.Add(time.Minute))
-	require.Less(t, took, shard.limit.Span+100*time.Millisecond)
-	known.Fails(t, longQueue, queuedUnder(150*time.Millisecond, took))
-}
-
-const longQueue = "a full shard's queue is long"
-
-func queuedUnder(goal, took time.Duration) error {
-	if took < goal {
-		return nil
-	}
-	return fmt.Errorf("%s: %v, against %v", longQueue, took, goal)
+	require.Less(t, took, 150*time.Millisecond)
 }
 
 func TestAnotherGatewaysCommitWaitsForNoShardHere(t *testing.T) {
@@ -90,14 +79,27 @@ func TestOnlyALinesOwnUnsentBytesShrinkIt(t *testing.T) {
 // These are the times of a crowded fleet after a fault. Admitting less shortens none of them.
 func TestABacklogDrainsThroughAShardThatIsOnlySlow(t *testing.T) {
 	const took, backlog = 300 * time.Millisecond, 2000
-	f := newFleet("")
-	line, shard, left := &f.gateways[0].line, NewShard(), backlog
-	for i := range backlog {
-		commit := &Ticket{Work: Work{Shard: shard, Ops: 1}}
-		commit.OnTurn = func() { f.after(took, func() { line.Commit(f.now, commit); left-- }) }
-		line.Join(f.now, i%50, commit)
+	// drain has the host stop the shard in the middle of every so many batches.
+	drain := func(stallEvery time.Duration) (lasted time.Duration) {
+		f := newFleet("")
+		line, shard, left, began := &f.gateways[0].line, NewShard(), backlog, f.now
+		for i := range backlog {
+			commit := &Ticket{Work: Work{Shard: shard, Ops: 1}}
+			commit.OnTurn = func() {
+				f.after(took, func() {
+					deciding := 10 * time.Millisecond
+					if left, lasted = left-1, f.now.Sub(began); lasted/took%stallEvery == 0 {
+						deciding = took
+					}
+					line.Commit(f.now, commit, deciding)
+				})
+			}
+			line.Join(f.now, i%50, commit)
+		}
+		f.after(10*time.Second, func() {})
+		f.runUntil(f.now.Add(10 * time.Second))
+		require.Zero(t, left)
+		return lasted
 	}
-	f.after(10*time.Second, func() {})
-	f.runUntil(f.now.Add(10 * time.Second))
-	require.Zero(t, left)
+	require.Equal(t, drain(backlog), drain(2))
 }

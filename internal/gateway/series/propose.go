@@ -42,7 +42,7 @@ func (m *Member) Propose(ctx context.Context, commit *wire.ShardCommit, propose 
 	outcomes := reply.Outcomes
 	for _, member := range group {
 		own := len(member.commit.Ops)
-		member.reply, outcomes = &wire.ShardCommitReply{Outcomes: outcomes[:own], Unlimited: reply.Unlimited, Brake: reply.Brake}, outcomes[own:]
+		member.reply, outcomes = &wire.ShardCommitReply{Outcomes: outcomes[:own], Unlimited: reply.Unlimited, Brake: reply.Brake, DecidingNs: reply.DecidingNs}, outcomes[own:]
 	}
 	s.notify()
 	s.members, s.next = slices.Delete(s.members, 0, len(group)), s.next+len(group)

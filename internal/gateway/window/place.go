@@ -34,9 +34,9 @@ func (p *Place[K]) Deliver(bytes int) {
 	p.leave(func(now time.Time) { p.window.line.Finish(now, bytes) })
 }
 
-// Commit is Leave for a commit that its shard has taken.
-func (p *Place[K]) Commit() {
-	p.leave(func(now time.Time) { p.window.line.Commit(now, p.ticket) })
+// Commit is as in admission.Line.
+func (p *Place[K]) Commit(deciding time.Duration) {
+	p.leave(func(now time.Time) { p.window.line.Commit(now, p.ticket, deciding) })
 }
 
 // Owe is as in admission.Line. settle may be repeated.
