@@ -1,18 +1,13 @@
 package gateway
 
 import (
-	"slices"
-
 	"vouch/internal/wire"
 )
 
 // announce tells every member of a block that a commit will probably name soon. It is only a hint.
 func (s *Server) announce(incoming *wire.Incoming) {
 	message := &wire.Relay{Folder: incoming.Folder, Incoming: incoming}
-	s.relay.mu.RLock()
-	listeners := slices.Clone(s.relay.listeners[message.Folder])
-	s.relay.mu.RUnlock()
-	for _, conn := range listeners {
+	for _, conn := range s.relay.listenersOf(message.Folder) {
 		_ = wire.GatewayRelay.Send(conn, message)
 	}
 	s.relayed(message)

@@ -23,19 +23,23 @@ const (
 	peerKeepAlive = 400 * time.Millisecond
 )
 
-// relay knows which gateways have subscribers for each folder.
+// relay knows which gateways have subscribers for each folder. Its locks are apart, and none is an RWMutex, whose every writer
+// waits for its readers to be scheduled. On a starved gateway that takes long, and a shard's news would wait for each device that leaves.
 type relay struct {
 	server *Server
 	mux    rpc.Mux
 	coming awaited.Set[cache.Key] // Content that is still on its way from another gateway.
 
-	mu        sync.RWMutex
-	peers     map[string]*peer    // By address.
-	reached   map[string]*reach   // By name.
-	ours      map[uint64]struct{} // Folders with subscribers here.
-	untold    map[uint64]struct{} // Those that have joined or left ours since the peers were told.
-	telling   bool
+	mu        sync.Mutex
+	reached   map[string]*reach      // By name.
 	listeners map[uint64][]*rpc.Conn // Gateways with subscribers, by folder.
+
+	peersMu sync.Mutex
+	peers   map[string]*peer    // By address.
+	ours    map[uint64]struct{} // Folders with subscribers here, as the peers were told.
+
+	untoldMu sync.Mutex      // The only one that is taken under a shard's.
+	untold   map[uint64]bool // Whether each folder that has changed since then has subscribers. Nil unless tellPeers runs.
 }
 
 // peer is another gateway, which is told what this one listens for.
@@ -48,13 +52,13 @@ type peer struct {
 func (r *relay) init(s *Server) {
 	r.server = s
 	r.peers, r.ours, r.listeners = map[string]*peer{}, map[uint64]struct{}{}, map[uint64][]*rpc.Conn{}
-	r.untold, r.reached = map[uint64]struct{}{}, map[string]*reach{}
+	r.reached = map[string]*reach{}
 	wire.GatewayRelay.Handle(&r.mux, func(_ *rpc.Conn, message *wire.Relay) { s.relayed(message) })
 }
 
 func (r *relay) setPeers(addresses []string) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
+	r.peersMu.Lock()
+	defer r.peersMu.Unlock()
 	for address, p := range r.peers {
 		if !slices.Contains(addresses, address) {
 			p.stop()
@@ -74,8 +78,8 @@ func (r *relay) setPeers(addresses []string) {
 }
 
 func (r *relay) peerClients() map[string]*rpc.Client {
-	r.mu.RLock()
-	defer r.mu.RUnlock()
+	r.peersMu.Lock()
+	defer r.peersMu.Unlock()
 	clients := make(map[string]*rpc.Client, len(r.peers))
 	for address, p := range r.peers {
 		clients[address] = p.client
@@ -91,9 +95,12 @@ func (r *relay) listenTo(ctx context.Context, p *peer) {
 			continue
 		}
 		r.mu.Lock()
-		p.conn, r.reached[conn.Peer().Name] = conn, &reach{conn: conn, allowance: admission.NewPeer()}
-		p.tell(&wire.Interest{Added: slices.Collect(maps.Keys(r.ours))})
+		r.reached[conn.Peer().Name] = &reach{conn: conn, allowance: admission.NewPeer()}
 		r.mu.Unlock()
+		r.peersMu.Lock()
+		p.conn = conn
+		p.tell(&wire.Interest{Added: slices.Collect(maps.Keys(r.ours))})
+		r.peersMu.Unlock()
 		select {
 		case <-conn.Context().Done():
 		case <-ctx.Done():
@@ -113,41 +120,51 @@ func (p *peer) tell(interest *wire.Interest) {
 }
 
 func (r *relay) setInterest(folder uint64, wanted bool) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	if wanted {
-		r.ours[folder] = struct{}{}
-	} else {
-		delete(r.ours, folder)
-	}
-	if r.untold[folder] = struct{}{}; !r.telling {
-		r.telling = true
+	r.untoldMu.Lock()
+	defer r.untoldMu.Unlock()
+	if r.untold == nil {
+		r.untold = map[uint64]bool{}
 		go r.tellPeers()
 	}
+	r.untold[folder] = wanted
+}
+
+func (r *relay) takeUntold() map[uint64]bool {
+	r.untoldMu.Lock()
+	defer r.untoldMu.Unlock()
+	untold := r.untold
+	if r.untold = nil; len(untold) > 0 {
+		r.untold = map[uint64]bool{}
+	}
+	return untold
 }
 
 // tellPeers sends changes of interest until there are no more.
 func (r *relay) tellPeers() {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	for len(r.untold) > 0 {
+	for untold := r.takeUntold(); len(untold) > 0; untold = r.takeUntold() {
 		change := &wire.Interest{}
-		for folder := range r.untold {
-			if _, wanted := r.ours[folder]; wanted {
-				change.Added = append(change.Added, folder)
+		r.peersMu.Lock()
+		for folder, wanted := range untold {
+			if wanted {
+				r.ours[folder], change.Added = struct{}{}, append(change.Added, folder)
 			} else {
+				delete(r.ours, folder)
 				change.Removed = append(change.Removed, folder)
 			}
 		}
-		r.untold = map[uint64]struct{}{}
 		for _, p := range r.peers {
 			p.tell(change)
 		}
-		r.mu.Unlock()
+		r.peersMu.Unlock()
 		time.Sleep(interestPause)
-		r.mu.Lock()
 	}
-	r.telling = false
+}
+
+// listenersOf returns the gateways that have subscribers for a folder.
+func (r *relay) listenersOf(folder uint64) []*rpc.Conn {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return slices.Clone(r.listeners[folder])
 }
 
 func (r *relay) noteInterest(conn *rpc.Conn, interest *wire.Interest) {

@@ -41,8 +41,8 @@ type route struct {
 
 // routes leaves out gateways that are silent or late. One that has yet to tell its subscribers is taken to have as many as this one.
 func (r *relay) routes(folder uint64, ours int) (routes []route) {
-	r.mu.RLock()
-	defer r.mu.RUnlock()
+	r.mu.Lock()
+	defer r.mu.Unlock()
 	for _, conn := range r.listeners[folder] {
 		to := r.reached[conn.Peer().Name]
 		if to == nil || to.conn.Silent() || to.late.Load() > 0 || slices.ContainsFunc(routes, func(r route) bool { return r.reach == to }) {

@@ -23,9 +23,7 @@ func (s *Server) newTracker() *tracker.Tracker {
 			return listening
 		},
 		Homes: func(folder uint64) (names []string) {
-			s.relay.mu.RLock()
-			defer s.relay.mu.RUnlock()
-			for _, conn := range s.relay.listeners[folder] {
+			for _, conn := range s.relay.listenersOf(folder) {
 				names = append(names, conn.Peer().Name)
 			}
 			return names
