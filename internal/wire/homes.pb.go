@@ -312,6 +312,7 @@ type HomeReport struct {
 	Work          float64                `protobuf:"fixed64,4,opt,name=work,proto3" json:"work,omitempty"`               // Bytes a second, for all folders.
 	Busiest       []*FolderWork          `protobuf:"bytes,5,rep,name=busiest,proto3" json:"busiest,omitempty"`
 	TableId       uint64                 `protobuf:"fixed64,6,opt,name=table_id,json=tableId,proto3" json:"table_id,omitempty"` // The one that it has. The reply is empty unless the planner has another.
+	Unsuitability uint32                 `protobuf:"varint,45,opt,name=unsuitability,proto3" json:"unsuitability,omitempty"`    // As the planner, in its own view.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -391,6 +392,13 @@ func (x *HomeReport) GetBusiest() []*FolderWork {
 func (x *HomeReport) GetTableId() uint64 {
 	if x != nil {
 		return x.TableId
+	}
+	return 0
+}
+
+func (x *HomeReport) GetUnsuitability() uint32 {
+	if x != nil {
+		return x.Unsuitability
 	}
 	return 0
 }
@@ -488,7 +496,7 @@ const file_homes_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"\x1e\n" +
 	"\x06Placed\x12\x14\n" +
-	"\x05homes\x18\x01 \x03(\tR\x05homes\"\xc7\x01\n" +
+	"\x05homes\x18\x01 \x03(\tR\x05homes\"\xed\x01\n" +
 	"\n" +
 	"HomeReport\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x10\n" +
@@ -497,7 +505,8 @@ const file_homes_proto_rawDesc = "" +
 	"\x06lag_ns\x18\x03 \x01(\x03R\x05lagNs\x12\x12\n" +
 	"\x04work\x18\x04 \x01(\x01R\x04work\x12+\n" +
 	"\abusiest\x18\x05 \x03(\v2\x11.vouch.FolderWorkR\abusiest\x12\x19\n" +
-	"\btable_id\x18\x06 \x01(\x06R\atableId\"R\n" +
+	"\btable_id\x18\x06 \x01(\x06R\atableId\x12$\n" +
+	"\runsuitability\x18- \x01(\rR\runsuitability\"R\n" +
 	"\n" +
 	"FolderWork\x12\x16\n" +
 	"\x06folder\x18\x01 \x01(\x04R\x06folder\x12\x18\n" +

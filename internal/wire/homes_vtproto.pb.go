@@ -148,6 +148,7 @@ func (m *HomeReport) CloneVT() *HomeReport {
 	r.LagNs = m.LagNs
 	r.Work = m.Work
 	r.TableId = m.TableId
+	r.Unsuitability = m.Unsuitability
 	if rhs := m.Busiest; rhs != nil {
 		tmpContainer := make([]*FolderWork, len(rhs))
 		for k, v := range rhs {
@@ -386,6 +387,9 @@ func (this *HomeReport) EqualVT(that *HomeReport) bool {
 		return false
 	}
 	if this.Draining != that.Draining {
+		return false
+	}
+	if this.Unsuitability != that.Unsuitability {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -714,6 +718,13 @@ func (m *HomeReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Unsuitability != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Unsuitability))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xe8
+	}
 	if m.Draining {
 		i--
 		if m.Draining {
@@ -958,6 +969,9 @@ func (m *HomeReport) SizeVT() (n int) {
 	}
 	if m.Draining {
 		n += 2
+	}
+	if m.Unsuitability != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Unsuitability))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2048,6 +2062,25 @@ func (m *HomeReport) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Draining = bool(v != 0)
+		case 45:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Unsuitability", wireType)
+			}
+			m.Unsuitability = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Unsuitability |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3272,6 +3305,25 @@ func (m *HomeReport) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Draining = bool(v != 0)
+		case 45:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Unsuitability", wireType)
+			}
+			m.Unsuitability = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Unsuitability |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -41,11 +41,16 @@ func (p *Planner) EndRound(zones map[string]string) (planner string) {
 	p.averageWork()
 	p.roster.endRound(zones, map[bool]temper{true: underLoad, false: atEase}[IsHeavy(p.total/float64(len(zones)))])
 	for _, address := range slices.Sorted(maps.Keys(zones)) {
-		if planner == "" || p.roster.gateways[address].unsuitability() < p.roster.gateways[planner].unsuitability() {
+		if planner == "" || p.roster.gateways[address].rank() < p.roster.gateways[planner].rank() {
 			planner = address
 		}
 	}
 	return planner
+}
+
+// Unsuitability follows EndRound. It is for a gateway's next report of itself.
+func (p *Planner) Unsuitability(address string) uint32 {
+	return p.roster.gateway(address).unsuitability()
 }
 
 // Plan follows EndRound. It returns before itself if nothing should change.

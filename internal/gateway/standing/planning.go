@@ -14,11 +14,13 @@ import (
 )
 
 // Planning is one gateway's part in agreeing on who serves, and on homes. Each hears every other's report, and takes its table from
-// the first by address that is well. Nothing but speed rests on their agreeing, so two planners, or none, do no harm. The zero value is ready.
+// the first by address that is well. Nothing but speed rests on their agreeing, so two planners do no harm. There must be one, or a slow gateway keeps its folders. The zero value is ready.
 type Planning struct {
 	Peak peak.Meter
 	// Own is this gateway's latest report.
 	Own atomic.Pointer[wire.HomeReport]
+	// Unsuitability is for its next.
+	Unsuitability atomic.Uint32
 
 	table   atomic.Pointer[wire.HomeTable]
 	planner homes.Planner
@@ -52,6 +54,7 @@ func (p *Planning) EndRound(ctx context.Context, own *wire.HomeReport, others *N
 	}
 	p.round++
 	planner, round, before := p.planner.EndRound(zones), p.round, p.Table()
+	p.Unsuitability.Store(p.planner.Unsuitability(own.Address))
 	if client := others.client(planner); client != nil {
 		go func() {
 			ctx, cancel := context.WithTimeout(ctx, longSilence)
