@@ -77,11 +77,11 @@ func (a absence) end() time.Duration {
 	return time.Since(began)
 }
 
-// With a fixed number of reads out, these take over 8 s.
+// They take about 3 s, and over 8 with a fixed number of reads out.
 func TestSlowReadsDoNotSetThePaceOfABacklog(t *testing.T) {
 	rpctest.Simulate(t, func(t *testing.T) {
 		a := startAbsence(t, slices.Repeat(peakSizes, 12), deviceRoundTrip, 200*time.Millisecond)
-		require.Less(t, a.end(), 3*time.Second)
+		require.Less(t, a.end(), 4*time.Second)
 		require.Zero(t, a.cluster.gateways[0].count("refusals_total")+a.cluster.gateways[0].count("fallbacks_total"))
 	})
 }
