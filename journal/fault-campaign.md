@@ -350,7 +350,24 @@ The second played 32,313 faults on 1,471 devices, and poisoned nothing. **Four d
 | 55000300, in two replays of three | A good copy was held, and the campaign's person discarded it | An earlier copy had been cut off just after its last byte, held and discarded. Its bytes then counted as a held file's, though they equal a good one's. Only a file's own last save clears them. Marked |
 | 55001159, 55001337 | Three needless conflict copies | By the stories, the device's last reading was of a save on its way into a conflict copy, and a later job worked for that reader. The checker may ask too much here. Marked |
 
-With that fix, 31,124 faults from seed 56,000,001 poisoned nothing. Seed 56001208 held a good copy, which its person discarded, with the same story as 55000300. Seed 56000047 made one needless conflict copy, and is not traced.
+With that fix, 31,124 faults from seed 56,000,001 poisoned nothing. Seed 56001208 held a good copy, which its person discarded, with the same story as 55000300. Seed 56000047 made one needless conflict copy, in three replays of three.
+
+**Seed 56000047 is the marked fault of 55001159, with a restore in the colleague's place.** An editor had read a save that went with the state, and the records of programs were lost too. So its saves went to conflict copies, and the device's last reading was of one of those.
+The next job worked for that reader. Sparing the job would let `cat f >/tmp/x; cp /tmp/x f` replace content that nobody here has read, so it stays, and the seed has joined that test.
+
+#### A copy that equals a discarded one
+
+Equal bytes cannot say whether they came from the good file or from its cut-off copy.
+
+| Rule | Verdict |
+|---|---|
+| The copy is good if its own program has read a good file with those bytes | Misses `rsync`, pipelines and the campaign, where one process reads and another writes |
+| As a held file is read, look for an equal one among all files | A pass over millions of entries for each |
+| As a file of the trace's size is opened, compare them | Reads every such file twice, for good. And in seed 56001208 the original has a bad sector until that very read repairs it |
+| **The trace remembers the last file of its size that was read. A save that equals the trace is compared with that** | Chosen. Nothing more is read until a save would be held, and it outlasts a restart |
+
+Such a save is marked, and not passed: a stump can equal a good file by chance, as a header equals a template. What the held file's own readers copy is still held.
+If another file of that size is read between the original's reading and the copy's close, or the original lies outside the mount, the copy is held as before.
 
 ## Limits
 

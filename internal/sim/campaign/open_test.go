@@ -2,6 +2,7 @@ package campaign
 
 import (
 	"errors"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -20,7 +21,7 @@ func TestAnOldIndexAndJournalRaiseNoFalseAlarm(t *testing.T) {
 
 func TestAJobMakesNoConflictCopyAfterAReaderOfAStaleSave(t *testing.T) {
 	var fault error
-	for _, violation := range append(violationsOf(t, 55001159), violationsOf(t, 55001337)...) {
+	for _, violation := range slices.Concat(violationsOf(t, 55001159), violationsOf(t, 55001337), violationsOf(t, 56000047)) {
 		require.Equal(t, FalseConflict, violation.Kind, violation)
 		fault = errors.New(string(violation.Kind))
 	}

@@ -26,3 +26,9 @@ func TestHealthyWorkMakesNoFalseConflict(t *testing.T) {
 func TestAStaleJobWhoseFileWasMovedDeletesNoNewOneAtItsPath(t *testing.T) {
 	require.Empty(t, violationsOf(t, 55000822))
 }
+
+func TestAGoodCopyIsNotHeldForAnEqualOneThatWasDiscarded(t *testing.T) {
+	for _, seed := range []uint64{55000300, 56001208} {
+		require.Empty(t, violationsOf(t, seed))
+	}
+}

@@ -43,7 +43,25 @@ func (j *Judge) asSave(n Inode) *held.Save {
 		j.whileEnding(w, func() { j.core.Unlocked(func() { s.Starts[t.Size] = held.PrintOf(source, t.Size) }) })
 	}
 	j.awaitSums(w, s)
+	for _, peer := range j.soundPeers(s) {
+		j.whileEnding(w, func() { j.core.Unlocked(func() { s.HasSoundPeer = s.HasSoundPeer || j.isLastSave(peer, s.Print) }) })
+	}
 	return s
+}
+
+// soundPeers returns those of the traces that a save may equal.
+func (j *Judge) soundPeers(s *held.Save) (peers []tree.Key) {
+	for _, t := range j.ledger.Traces() {
+		if t.Peer == 0 || !t.MayEqual(s.Print) {
+			continue
+		}
+		for _, f := range j.core.Folders() {
+			if e := j.core.Peek(f.Key(t.Peer)); e.GetAgreed() != nil && e.Doubt() == nil && !e.Saved.GetMadeFromHeld() {
+				peers = append(peers, f.Key(t.Peer))
+			}
+		}
+	}
+	return peers
 }
 
 // awaitSums waits for the traces that a save may equal to have been read to their ends.

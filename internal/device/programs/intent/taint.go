@@ -104,6 +104,11 @@ func (j *Judge) noteOtherRead(h *Handle) {
 	if !j.ledger.IsEmpty() && j.isProduct(h.Inode) {
 		j.noteProductRead(h)
 	}
+	for _, t := range j.ledger.Traces() {
+		if t.NotePeer(j.entryOf(h.Inode).ID, j.savedSize(h.Inode)) {
+			j.ledger.Update(t)
+		}
+	}
 }
 
 // isProduct reports an ignored file that came of a held one, directly or through others.

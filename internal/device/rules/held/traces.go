@@ -58,6 +58,8 @@ type Trace struct {
 	IsUnjudged  bool  `json:",omitempty"` // It is still being written, and counts for nothing yet.
 	IsDeleted   bool  `json:",omitempty"`
 	IsSucceeded bool  `json:",omitempty"` // It cannot be why its file's next save is shorter.
+	// Peer is the last file of its size that a program has opened to read. It may be what the unfinished one was a whole copy of.
+	Peer uint64 `json:",omitempty"`
 }
 
 const (
@@ -98,6 +100,15 @@ func (t *Trace) NoteOutput(id finished.ID) bool {
 	return i >= 0
 }
 
+// NotePeer runs when a program opens a saved file to read, and reports whether that is news.
+func (t *Trace) NotePeer(file uint64, size int64) bool {
+	if t.Size != size || size < ByChance || t.IsHarmless || file == t.File || file == t.Peer {
+		return false
+	}
+	t.Peer = file
+	return true
+}
+
 // WasReadFor reports whether a program or its job has read it.
 func (t *Trace) WasReadFor(p Program) bool {
 	return t.IsCrowded || slices.ContainsFunc(t.Readers, p.worksWith)
@@ -109,6 +120,7 @@ type Save struct {
 	By             Program
 	ChecksItsInput bool            // Its program's own reads are no source of it.
 	IsEdit         bool            // Its program has read or saved the file.
+	HasSoundPeer   bool            // The Peer of a trace has its very bytes, in a save that is shared and in no doubt.
 	Starts         map[int64]Print // Of its first bytes, by their number.
 	Began, Now     int64
 }
@@ -158,7 +170,7 @@ func (t *Trace) weighEqual(s *Save) Finding {
 	case t.reaches(s) && (isSure || t.isRecent(s)), t.IsStashed && s.By.IsVersionControl && (isSure || s.By.Unstashes):
 		return Finding{IsCopy: true}
 	case t.IsHarmless && (!t.IsCrowded || !t.isRecent(s)):
-	case isSure && (t.IsHarmless || s.Size < ByChance || t.isRerun(s)):
+	case isSure && (t.IsHarmless || s.Size < ByChance || t.isRerun(s) || s.HasSoundPeer):
 		return Finding{Misgiving: MadeAgain}
 	case isSure:
 		return Finding{IsCopy: true}
