@@ -130,10 +130,10 @@ func Open(fsys disk.FS, guard sync.Locker, id uint64, told ...Testimony) (*Index
 	if best == nil {
 		return x, Absent, nil
 	}
-	isCurrent := current(best)
-	if isCurrent {
+	if !best.whole || current(best) { // One that is whole and behind was put back, and perhaps the files that it names too.
 		witness.extend(best)
 	}
+	isCurrent := current(best)
 	x.table, x.stamp = best.table, best.stamp
 	x.stamp.run = x.table.lastRun()
 	if !isCurrent {

@@ -2,6 +2,7 @@ package index_test
 
 import (
 	"maps"
+	"os"
 	"slices"
 	"testing"
 
@@ -43,6 +44,23 @@ func TestRotInTheLastSyncedChangeNeverPassesForATornTail(t *testing.T) {
 		}
 	}
 	require.Positive(t, mended)
+}
+
+// A header can reach the disk before its next sync, and so can the anchor.
+func TestTheWitnessMendsRotThatItsHeaderExposes(t *testing.T) {
+	r := newRig(t, 1)
+	for range 4 {
+		r.changeAndSync(1)
+	}
+	end := r.size("index/main")
+	witness, err := r.fs.OpenFile("index.witness", os.O_WRONLY, 0)
+	require.NoError(t, err)
+	require.NoError(t, witness.Sync())
+	require.NoError(t, r.disk.CutPower())
+	require.NoError(t, r.disk.Destroy("index/spare"))
+	_, err = r.disk.Damage(faultdisk.Damage{Rot: faultdisk.FlipBit, Name: "index/main", Offset: end - 1})
+	require.NoError(t, err)
+	r.requireSoundAfterCut()
 }
 
 func TestTheWitnessLendsNoChangeToAnotherRun(t *testing.T) {
