@@ -207,10 +207,13 @@ class Storm:
         with open(self.devices[0]["log"], "a") as log:
             self.client = subprocess.Popen([self.program, *self.devices[0]["argv"][1:]], stdout=log, stderr=log)
         self.pid, deadline = self.client.pid, time.time() + 120
-        while wait and not (os.path.ismount(self.a.parent) and sh("ls", self.a.parent, check=False).returncode == 0 and (self.is_full or self.status())):
+        while wait and not (os.path.ismount(self.a.parent) and sh("ls", self.a.parent, check=False).returncode == 0 and (self.is_full or self.status())) and not self.has_lost_index():
             if time.time() > deadline or self.client.poll() is not None:
                 raise RuntimeError("the client did not start: " + Path(self.devices[0]["log"]).read_text()[-1500:])
             time.sleep(0.05)
+
+    def has_lost_index(self):
+        return Path(self.devices[0]["log"]).read_text().count("stale index") > self.losses
 
     def kill(self):
         self.end([os.pidfd_open(self.pid)])
@@ -267,13 +270,19 @@ class Storm:
                 found[path.name] = [hashlib.sha1(path.read_bytes()).hexdigest(), path.stat().st_mode >> 6 & 1]
             except OSError as error:
                 found[path.name] = str(error)
+        if self.has_lost_index():  # Then bytes are promised, but neither names nor places.
+            items = json.loads(self.vouch(0, "quarantine", "list", "--json").stdout) or []
+            kept = {hashlib.sha1(Path(item["file"]).read_bytes()).hexdigest() for item in items} | {state[0] for state in found.values()}
+            for name in promised.keys() & coming.keys():
+                if promised[name][0] not in kept and promised[name] == coming[name]:
+                    self.breach(where, at.name, name, "is neither there nor in quarantine")
+            return
         changing = {name for name in promised.keys() | coming.keys() if promised.get(name) != coming.get(name)}
         for name in promised.keys() | found.keys():
             if found.get(name) not in (promised.get(name), coming.get(name)) and not (name in changing and unsettled) and name.removesuffix(".tmp") not in changing - {name}:
                 self.breach(where, at.name, name, "is", found.get(name), "and was promised as", promised.get(name), "or", coming.get(name), "after", last)
         if len(changing) == 2 and not changing & found.keys():
             self.breach(where, at.name, "has neither name of a rename", changing)
-        return log.read_text().count("ok")
 
     def make_sources(self, at):
         for i in range(self.rand.choice([150, 400, 900])):
@@ -283,7 +292,7 @@ class Storm:
         return tree(at / "tree")
 
     def play(self, number, fault):
-        self.is_full = False
+        self.is_full, self.losses = False, Path(self.devices[0]["log"]).read_text().count("stale index")
         (logs := self.home / f"round{number}").mkdir()
         here, there, wanted = self.a / logs.name, self.b / logs.name, self.make_sources(logs)
         chosen, savers = self.rand.sample(sorted(PROGRAMS), self.rand.choice([0, 1, 1, 2, 3])), [f"saver{i}" for i in range(self.rand.choice([0, 1, 3, 6]))]
@@ -306,12 +315,13 @@ class Storm:
         for name in chosen:
             sh("sh", "-c", f"mkdir -p {there / name}/d0 && echo theirs >{there / name}/d0/theirs", check=False)
         time.sleep(self.rand.uniform(0, 0.8))
-        note, everyone = "", [*others, *programs.values()]
+        everyone = [*others, *programs.values()]
+        print(number, fault, "paused" * offline, end=" ", flush=True)
         if "full" in fault:
             self.fill(True), time.sleep(self.rand.uniform(0.2, 2))
         if "cut" in fault:
             self.cut("cut-with-log" if "log" in fault else "cut", everyone)
-            note = self.harm(fault) if "rot" in fault or "tear" in fault else ""
+            print(self.harm(fault) if "rot" in fault or "tear" in fault else "", end=" ", flush=True)
         elif "kill" in fault:
             self.kill()
         for name in ["colleague", "reader", *savers]:
@@ -325,24 +335,28 @@ class Storm:
             self.start()
         if self.is_full:
             time.sleep(1), self.fill(False), time.sleep(3)
-        if fault != "full":
+        if self.has_lost_index():
+            print("lost its index", end=" ")
+            if fault != "cut and rot":
+                self.breach("the index was taken for lost")
+        elif fault != "full":
             for child in others:
                 child.wait()
             for name in savers if "full" not in fault else []:
                 self.check_saver(logs / name, here / name, "offline:", True)
             if read := list(map(int, (logs / "reader").read_text().split())):
                 shown = sh("head", "-c", "8", here / "news/counter", check=False)
-                is_on_demand = fault == "full and cut" and "Input/output" in shown.stderr  # As a download is that the disk could not sync.
+                is_on_demand = "full" in fault and "Input/output" in shown.stderr  # As an arrival is that the disk had no room for.
                 if -1 in read or read != sorted(read) or int(shown.stdout or 0) < read[-1] and not is_on_demand:
                     self.breach("offline: the counter is", shown.stdout, shown.stderr, "after", read[-5:], "was read")
-            self.connect(True)
+        self.connect(True)
         for child in everyone:
             child.wait()
         self.vouch(0, "resume"), self.settle()
         status = self.status()
         self.judge(fault, logs, here, there, wanted, savers, programs, places, status)
         counts = {key: status[key] - before[key] for key in ("held", "doubted", "quarantined", "conflicts")}
-        print(number, fault + note, "paused" * offline, {name: child.returncode for name, child in programs.items()},
+        print({name: child.returncode for name, child in programs.items()},
               sum((logs / name).read_text().count("ok") for name in savers), "promised", {k: v for k, v in counts.items() if v}, flush=True)
         if not self.broken:
             sh("rm", "-rf", here, logs, self.state / "undone.txt"), self.settle()
@@ -371,6 +385,9 @@ class Storm:
             if (again := sh("sh", "-ec", PROGRAMS[name], env=os.environ | places[name], check=False)).returncode:
                 self.breach(name, "fails when it is run again:", again.stderr[-300:])
         self.settle()
+        for problem in self.status()["problems"] or []:  # This check has read a held file that was whole, and now its bytes have come again.
+            if "a copy of a file that is held" in problem["message"] and (path := self.a.parent / problem["path"]).is_relative_to(here):
+                print("accepted", path.name, end=" "), self.vouch(0, "accept", path), self.settle()
         troubled = {p["path"].partition(logs.name + "/")[2]: p["message"] for p in self.status()["problems"] or []}
         for name in programs:
             for at in (here, there):
