@@ -19,7 +19,8 @@ from pathlib import Path
 SAVER = r"""
 import hashlib, json, os, random, sys, time
 at, log, rand = sys.argv[1], open(sys.argv[2], "w", 1), random.Random(sys.argv[3])
-files, serial = {}, 0
+files, serial, done = {}, 0, None
+sys.excepthook = lambda *_: time.sleep(2.5 * (done == "twice"))  # A file that was synced as it went is held if its program fails at once.
 def sync(path):
     fd = os.open(path, os.O_RDONLY); os.fsync(fd); os.close(fd)
 def write(name, flags, pieces):
@@ -53,7 +54,7 @@ while not os.path.exists(sys.argv[2] + ".stop"):
         del files[name]; tell(); os.unlink(f"{at}/{name}"); sync(at)
     else:
         files[name] = (old, 1 - mode); tell(); os.chmod(f"{at}/{name}", 0o644 if mode else 0o755); sync(f"{at}/{name}")
-    print("ok", how, name, file=log)
+    print("ok", done := how, name, file=log)
     time.sleep(rand.choice([0, 0, 0, 0.002, 0.03]))
 """
 
@@ -83,10 +84,11 @@ PROGRAMS = {
     "tar": 'tar -xf "$FROM/tree.tar" -C "$TO"',
     "cp": 'cp -a "$FROM/tree/." "$TO"',
     "rsync": 'rsync -ac "$FROM/tree/" "$TO"',
-    "git": f'rm -f "$FROM/index.lock"; GIT_INDEX_FILE="$FROM/index" {GIT} --git-dir "$FROM/git" --work-tree "$TO" checkout -qf main -- .',
+    "git": f'rm -f "$FROM/staged.lock"; GIT_INDEX_FILE="$FROM/staged" {GIT} --git-dir "$FROM/git" --work-tree "$TO" checkout -qf main -- .',
     "rm": 'rm -rf "$TO"/d*; tar -xf "$FROM/tree.tar" -C "$TO"',
 }
-FAULTS = ["kill", "kill twice", "cut", "cut", "cut with log", "cut twice", "cut and rot", "cut and tear", "full", "full and kill", "full and cut"]
+FAULTS = ["kill", "kill twice", "cut", "cut", "cut with log", "cut twice", "cut and rot", "cut and tear", "full", "full and kill", "full and cut",
+          "kill and old index", "cut and old index", "lost right", "moved away"]
 SHUTDOWN = 0x8004587D
 PLAIN = ["env", "-u", "LD_PRELOAD", "setpriv", "--inh-caps", "-all", "--ambient-caps", "-all"]
 
@@ -120,6 +122,8 @@ def serve_root(args):
             sh("cp", "--sparse=always", image, f"{image}.next"), os.rename(f"{image}.next", image)
             sh(*within, "mount", "-o", "loop,nouuid" if args.fs == "xfs" else "loop", image, at)
             sh(*within, "chown", "--reference", Path(at).parent, at), sh(*within, "chmod", "700", at)
+        elif verb == "notes":  # The client keeps some there.
+            sh(*within, "mount", "-t", "tmpfs", "notes", "/var/tmp")
         elif verb == "boot":
             (boot := top / str(uuid.uuid4())).write_text(boot.name + "\n"), boot.chmod(0o444)
             sh(*within, "mount", "--bind", boot, "/proc/sys/kernel/random/boot_id")
@@ -148,14 +152,14 @@ class Storm:
         self.asks, self.answers = map(int, args.pipes.split(","))
         self.program, self.home = os.environ["VOUCH_TEST_BUILT"], Path(os.environ["HOME"])
         self.state = self.home / "demo/dev1/state"
-        self.state.mkdir(parents=True), self.root("mount")
+        self.state.mkdir(parents=True), self.root("notes"), self.root("mount")
         self.demo = subprocess.Popen([self.program, "demo", "--dir", self.home / "demo"], stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
         while not (self.home / "demo/layout.json").exists() and self.demo.poll() is None:
             time.sleep(0.1)
         layout = json.loads((self.home / "demo/layout.json").read_text())
         self.devices, self.gateways = layout["devices"], [os.pidfd_open(s["pid"]) for s in layout["servers"] if s["role"] == "gateway"]
         self.a, self.b = (Path(d["mount"]) / "shared" for d in self.devices)
-        self.pid = self.devices[0]["pid"]
+        self.pid, self.admin = self.devices[0]["pid"], layout["admin"]
 
     def root(self, verb):
         os.write(self.asks, f"{verb} {self.state}\n".encode())
@@ -214,6 +218,9 @@ class Storm:
 
     def has_lost_index(self):
         return Path(self.devices[0]["log"]).read_text().count("stale index") > self.losses
+
+    def grant(self, *how):
+        sh(self.program, "admin", "--admin", self.admin, "member", "add", "shared", "dev1", *how)
 
     def kill(self):
         self.end([os.pidfd_open(self.pid)])
@@ -304,6 +311,10 @@ class Storm:
         before, offline = self.status(), self.rand.random() < 0.3
         if offline:
             self.vouch(0, "pause")
+        if "old index" in fault:
+            os.kill(self.pid, signal.SIGSTOP)
+            sh("cp", "-a", self.state / "index", self.state / "index.witness", logs)
+            os.kill(self.pid, signal.SIGCONT)
         places = {name: {"FROM": str(logs), "TO": str(here / name)} for name in chosen}
         # The colleague also saves into a directory that a program is filling, and one that is being deleted.
         colleague = self.spawn(sys.executable, "-c", COLLEAGUE, there / "news", logs / "colleague")
@@ -324,10 +335,20 @@ class Storm:
             print(self.harm(fault) if "rot" in fault or "tear" in fault else "", end=" ", flush=True)
         elif "kill" in fault:
             self.kill()
+        elif fault == "lost right":
+            self.grant("--read-only"), time.sleep(self.rand.uniform(0.2, 2)), self.grant()
+        elif fault == "moved away":
+            for name in chosen:
+                sh("sh", "-c", f"mv {there / name} {there / name}.away; sleep 0.3; mv -T {there / name}.away {there / name}", check=False)
+        if "old index" in fault:
+            shutil.rmtree(self.state / "index")
+            for name in ["index", "index.witness"][:self.rand.choice([1, 2])]:
+                sh("cp", "-a", logs / name, self.state), print(name, end=" ")
+        stops = "cut" in fault or "kill" in fault
         for name in ["colleague", "reader", *savers]:
             (logs / f"{name}.stop").touch()
         colleague.wait()
-        if fault != "full":
+        if stops:
             self.connect(False)
             if "twice" in fault:
                 self.start(wait=False), time.sleep(self.rand.uniform(0.02, 0.6))
@@ -337,9 +358,9 @@ class Storm:
             time.sleep(1), self.fill(False), time.sleep(3)
         if self.has_lost_index():
             print("lost its index", end=" ")
-            if fault != "cut and rot":
+            if fault != "cut and rot" and "old index" not in fault:
                 self.breach("the index was taken for lost")
-        elif fault != "full":
+        elif stops:
             for child in others:
                 child.wait()
             for name in savers if "full" not in fault else []:
@@ -378,15 +399,16 @@ class Storm:
             for path, data in found.items():
                 if data != wanted.get(path) and data != b"theirs\n" and not re.search(r"/\.f\d+\.", path):
                     self.breach(name, path, "reached the colleague as", len(data), "bytes of", len(wanted.get(path, "")), troubled.get(f"{name}/{path}"))
-            if "cut" not in fault and child.returncode == 0:
+            if "cut" not in fault and "old index" not in fault and child.returncode == 0:
                 for path in wanted:
                     if (local.get(path) != wanted[path] or path not in found) and f"{name}/{path}" not in troubled:
                         self.breach(name, "ended well, and", path, "is missing in silence; here:", path in local)
             if (again := sh("sh", "-ec", PROGRAMS[name], env=os.environ | places[name], check=False)).returncode:
                 self.breach(name, "fails when it is run again:", again.stderr[-300:])
         self.settle()
-        for problem in self.status()["problems"] or []:  # This check has read a held file that was whole, and now its bytes have come again.
-            if "a copy of a file that is held" in problem["message"] and (path := self.a.parent / problem["path"]).is_relative_to(here):
+        for problem in self.status()["problems"] or []:  # A held file that is whole stays held: a program skips it, or brings the same bytes.
+            path = self.a.parent / problem["path"]
+            if problem["message"].startswith("held") and any(path.is_relative_to(here / name) for name in programs):
                 print("accepted", path.name, end=" "), self.vouch(0, "accept", path), self.settle()
         troubled = {p["path"].partition(logs.name + "/")[2]: p["message"] for p in self.status()["problems"] or []}
         for name in programs:
