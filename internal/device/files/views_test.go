@@ -538,6 +538,9 @@ func TestATouchThatOutlivesARottenIndexDoesNotMakeAnothersContentOwn(t *testing.
 					_, err := a.disk.Damage(faultdisk.Damage{Rot: faultdisk.FlipBit, Name: name, Offset: good.Size() + 20})
 					require.NoError(t, err)
 				}
+				witness, err := a.disk.Boot().OpenFile("index.witness", os.O_WRONLY, 0)
+				require.NoError(t, err)
+				require.NoError(t, witness.Truncate(4096)) // It has the last changes too, after its header.
 				a.comeBack()
 				require.Equal(t, []string{"doc=4", "doc=6", "doc=6"}, s.story(), "the touch was sent, and what followed it was lost")
 				save(a.as(editor), "doc", "mine")
