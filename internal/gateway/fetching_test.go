@@ -60,13 +60,18 @@ func startAbsence(t *testing.T, sizes []int, roundTrip, read time.Duration) abse
 		require.NoError(t, a.author.commit(c.ctx, ops...))
 	}
 	time.Sleep(25 * time.Second)
+	c.slowReads(read)
+	return a
+}
+
+// slowReads adds so much to the first gateway's round trips to the block servers.
+func (c *cluster) slowReads(by time.Duration) {
 	c.gateways[0].upstream.farTo.Store(new(func(address string) time.Duration {
 		if c.hasRole("block")(address) {
-			return read
+			return by
 		}
 		return 0
 	}))
-	return a
 }
 
 // end returns how long the device then takes to have every file.
@@ -104,13 +109,14 @@ func TestNewsWaitsBehindNoMoreOfABacklogThanTheWindowOnAFullLink(t *testing.T) {
 
 func TestLargeBlocksThatAreAskedForAsSmallOnesDoNotPileUpForASlowReader(t *testing.T) {
 	rpctest.Simulate(t, func(t *testing.T) {
-		const blocks = 10
+		const blocks = 12
 		c := startCluster(t, gateway.Limits{})
 		content := c.join("author", wire.Permission_WRITE, 1).save(random(blocks * wire.BlockSize)).Content
 		slow, dialer := &cable{}, c.enrol("reader", wire.Permission_READ)
 		slow.speed.Store(rate.NewLimiter(megabit, packetBytes))
 		dialer.Network = slow.dial
 		reader := c.raw(dialer)
+		c.slowReads(100 * time.Millisecond) // All are let in before any is answered.
 		var gets errgroup.Group
 		for _, hash := range wire.SplitHashes(content.Hashes) {
 			gets.Go(func() error {
@@ -118,8 +124,7 @@ func TestLargeBlocksThatAreAskedForAsSmallOnesDoNotPileUpForASlowReader(t *testi
 				return err
 			})
 		}
-		time.Sleep(time.Second)
-		require.Less(t, c.gateways[0].count("served_bytes_total"), blocks*wire.BlockSize*3/4)
+		c.eventually(func() bool { return c.gateways[0].count("block_reads_total") == blocks })
 		slow.speed.Store(nil)
 		require.Equal(t, rpc.Overloaded, rpc.CodeOf(gets.Wait()))
 	})
