@@ -110,7 +110,7 @@ func (c *Client) move(ctx context.Context, n *connection, why wire.Left) *connec
 	addresses, silent := c.gatewaysExcept(n), n.Silent()
 	if why == wire.Left_SILENT && !silent {
 		return n
-	} else if why == wire.Left_CLOGGED { // Only a new connection will do, to this gateway if to no other.
+	} else if why == wire.Left_CLOGGED && !n.narrow.Load() { // Only a new connection will do, to this gateway if to no other.
 		addresses = append(addresses, n.address)
 	}
 	ctx, cancel := context.WithTimeout(ctx, greetTimeout+max(c.untilHandshake(), 0))
@@ -133,7 +133,7 @@ func (c *Client) move(ctx context.Context, n *connection, why wire.Left) *connec
 		return n
 	}
 	if why == wire.Left_CLOGGED {
-		better.second.Store(true)
+		better.second.Store(better.address != n.address)
 		defer n.Close() // Which drops what is queued.
 	}
 	c.adopt(better, n)

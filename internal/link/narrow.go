@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"vouch/internal/clock"
 	"vouch/internal/rpc"
 	"vouch/internal/wire"
 )
@@ -100,11 +101,17 @@ func (n *connection) clogged() {
 	n.consider(wire.Left_CLOGGED)
 }
 
-// seekSecondOpinion tries one other gateway, since what is slow may be the path from this one, and not the device's link.
-func (n *connection) seekSecondOpinion() {
-	if len(n.client.gatewaysExcept(n)) > 0 && !n.second.Swap(true) {
-		n.consider(wire.Left_CLOGGED)
-	}
+// seekSecondOpinion tries other gateways for as long as a download is late, since what is slow may be the path from this one, and not the device's link.
+func (n *connection) seekSecondOpinion() (stop func()) {
+	ctx, cancel := context.WithCancel(n.Context())
+	timer := time.AfterFunc(clogTime, func() {
+		for len(n.client.gatewaysExcept(n)) > 0 {
+			if n.consider(wire.Left_CLOGGED); !clock.Sleep(ctx, clogTime) {
+				return
+			}
+		}
+	})
+	return func() { timer.Stop(); cancel() }
 }
 
 // transferApart keeps a narrow link's main connection free of content. Each direction and
@@ -113,7 +120,7 @@ func transferApart[Request, Reply any](ctx context.Context, n *connection, load 
 	w, began := &n.client.narrowness, time.Now()
 	taken := n.bulk.take(n, load.lane)
 	if load.up == 0 && !w.kept.Load() && !n.second.Load() {
-		defer time.AfterFunc(clogTime, n.seekSecondOpinion).Stop()
+		defer n.seekSecondOpinion()()
 	}
 	var reply *Reply
 	var received int64

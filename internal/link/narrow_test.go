@@ -10,6 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"vouch/internal/clock"
 	"vouch/internal/identity"
 	"vouch/internal/rpc"
 	"vouch/internal/rpc/rpctest"
@@ -88,4 +89,47 @@ func TestAFarLinkHasTimeToOpenItsWindow(t *testing.T) {
 	require.Equal(t, clogTime, clogLimit(0), "the path may not be known")
 	require.Equal(t, clogTime, clogLimit(300*time.Millisecond))
 	require.Less(t, clogLimit(time.Minute), greetTimeout/2, "a full queue is no distance")
+}
+
+func TestASlowGatewayIsLeftThoughTheOtherCouldNotBeHadAtFirst(t *testing.T) {
+	const slowRead = time.Minute
+	for name, c := range map[string]struct{ away, want time.Duration }{
+		"it answers":        {0, 3 * time.Second},
+		"it is late":        {4 * time.Second, 6 * time.Second},
+		"it is long away":   {20 * time.Second, 35 * time.Second},
+		"it does not serve": {time.Hour, slowRead + time.Second}, // The read is not begun again.
+	} {
+		t.Run(name, func(t *testing.T) {
+			rpctest.Simulate(t, func(t *testing.T) {
+				trust, began := rpctest.NewTrust(t), time.Now()
+				serve := func(greetsAt time.Time, read time.Duration) string {
+					var mux rpc.Mux
+					wire.GatewayHello.Handle(&mux, func(ctx context.Context, _ *rpc.Conn, _ *wire.HelloRequest) (*wire.Empty, error) {
+						clock.Sleep(ctx, time.Until(greetsAt))
+						return &wire.Empty{}, ctx.Err()
+					})
+					wire.GatewayGet.Handle(&mux, func(ctx context.Context, _ *rpc.Conn, _ *wire.GetBlockRequest) (*wire.Block, error) {
+						clock.Sleep(ctx, read)
+						return &wire.Block{}, ctx.Err()
+					})
+					listener := rpctest.Listen(t)
+					rpctest.Serve(t, listener, trust.Dialer(identity.Gateway, "g").Credentials, &mux)
+					return listener.Addr().String()
+				}
+				slow, sound := serve(began, slowRead), serve(began.Add(c.away), 0)
+				client := New(Config{Gateways: []string{slow, sound}, Dialer: trust.Dialer(identity.Device, "d"), Logger: slog.New(slog.DiscardHandler)})
+				client.wayBack = slow
+				client.narrowness.noteSlow(false)
+				client.narrowness.on.Store(true)
+				var running sync.WaitGroup
+				running.Go(func() { client.Run(t.Context()) })
+				t.Cleanup(running.Wait)
+
+				_, err := client.Get(t.Context(), &wire.GetBlockRequest{}, 100)
+				require.NoError(t, err)
+				require.GreaterOrEqual(t, time.Since(began), clogTime)
+				require.Less(t, time.Since(began), c.want)
+			})
+		})
+	}
 }
