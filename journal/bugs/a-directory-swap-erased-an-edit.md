@@ -42,8 +42,12 @@ For an hour `rm 30/x` was then undone, `gzip 30/x` left both files, and a worker
 - **Left:** `rm 30/x 30/y`, and a program that is not given the name, such as a file manager.
 - **Test:** `TestARenumberedDirectoryIsNotTakenForOneThatIsSwappedOut`, which is marked for the first of those.
 
+## Across a restart
+
+The places that directories had left, and their successors, were only in memory, so a restart between two steps took the edit again. The last 1,024 of each are now in the index too, and a start drops those that are over an hour old.
+Shared memory would have done for the client, but not for the machine. A directory's rename writes to the index anyway, and now adds one or two rows of 41 bytes.
+
 ## Still open
 
 - **Deleting first,** as in `rm -r site; mv site.new site`, by another job than the one that copied. Nothing has shown a successor when the deletion leaves. Letting any old copy undo any deletion would bring back what people delete after a backup.
-- A restart of the client between the swap and the deletion forgets the successor.
 - With a client that is not root, a job that has made a backup stays stale though it reads the file through a pipe.

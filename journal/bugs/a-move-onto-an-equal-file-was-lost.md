@@ -15,5 +15,17 @@
 - **That left steps which nothing ties:** `cp -a` of a directory with only links, `rsync -c` and a separate `rm`, and a copy that comes after the deletion has left.
 - **Their fix is one rule** (`moving/equals.go`): a namesake with the same bytes in another folder is the deleted file's copy, if within an hour programs here have read both, or have read the one and written the other again. So `cmp a b && rm a` is safe too.
 - **Cost:** whoever reads two folders, as a search does, and then deletes a file that has a namesake with its bytes, makes a revision of that too. It undoes a colleague's unseen deletion of it.
-- **Left:** what was read [outlasts the client](a-restart-forgets-reads-and-searches.md), and not the machine. In a detour the deletion has left, so the file is only in history until the copy arrives.
+- **Left:** what was read [outlasts the client](a-restart-forgets-reads-and-searches.md), and a shutdown. In a detour the deletion has left, so the file is only in history until the copy arrives.
 - **Tests:** `moving_equal_test.go`, `issues/moves-onto-equal-files`, `issues/loose-moves-onto-equal-files`.
+
+## Across a restart of the machine
+
+The reads are in shared memory. A clean stop now copies them to the state directory, if any is under an hour old, and the next start takes them back. That ends the case for a shutdown, at the price of up to 4.5 MiB written at a stop.
+
+A power cut still forgets them, and `TestAMoveOntoAnEqualFileCountsThoughThePowerFailsBeforeItsDeletion` is marked for that.
+
+| Weighed for a power cut | Why not |
+|---|---|
+| Keep the reads on the disk, with no fsync | Every open would write to the disk with the core locked, and the last half minute would still be lost |
+| Store a tie as soon as both namesakes have been read | A search through two similar folders would write to the index for each file |
+| For an hour after a power cut, take any namesake with the same bytes for a copy | Nothing finds small files by content, so each deletion would walk the other folders |

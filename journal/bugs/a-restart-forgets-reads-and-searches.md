@@ -7,7 +7,7 @@
 - **Cause:** `moving`'s reads and `seen`'s misses were only in memory. A move is stored from its first copy.
 - **Fix:** both go to shared memory, beside what programs know. A read is one write of 72 bytes to a circle of 65,536, and only on a device with several folders. A miss is logged 100 ms late, so the search that precedes each new file, which that file ends, writes nothing.
 - **The same log takes notes:** up to 32,768 hashed facts, for whatever else a restart forgot at the price of a mark. They replaced two tables in memory, of outdated backups and of databases that SQLite saved. And a prompt's shell keeps which of its jobs opened an ignored file, since a pipeline's head may end first.
-- **Left:** a restart of the machine, more reads than that before the copy, and a crash within 100 ms of the search.
+- **Left:** a power cut, more reads than that before the copy, and a crash within 100 ms of the search.
 - **At first it was left,** by this reasoning. The first row had the index in mind:
 
 | Option | Verdict |

@@ -16,7 +16,10 @@ import (
 	"vouch/internal/wire"
 )
 
-const consumedTable table = '}' // See consumed.Inputs.
+const (
+	consumedTable table = '}' // See intent.Inputs.
+	swapTable     table = '<' // See intent.lateMoves.
+)
 
 // forIntent is the core as an intent.Core.
 type forIntent struct{ view }
@@ -24,7 +27,7 @@ type forIntent struct{ view }
 func (c *Core) newIntent() *intent.Judge {
 	return intent.New(intent.Config{
 		Core: forIntent{view{c}}, Rules: c.rules, Aftermath: c.aftermath, Index: c.index, Remote: c.cfg.Remote,
-		Tables:    intent.Tables{Views: tree.Table(viewTable), HasRun: tree.Table(hasRunTable), Arrived: tree.Table(arrivedTable), Evidence: tree.Table(evidenceTable), Consumed: tree.Table(consumedTable)},
+		Tables:    intent.Tables{Views: tree.Table(viewTable), HasRun: tree.Table(hasRunTable), Arrived: tree.Table(arrivedTable), Evidence: tree.Table(evidenceTable), Consumed: tree.Table(consumedTable), Swaps: tree.Table(swapTable)},
 		Homes:     seenfile.Homes{State: c.cfg.Disk, Memory: c.cfg.Outside, Boot: c.cfg.Boot},
 		Processes: c.cfg.Processes, Self: c.cfg.Self, Device: c.cfg.Device, Clock: c.cfg.Clock, Stopwatch: c.cfg.Stopwatch,
 	})

@@ -127,7 +127,9 @@ func (c *Core) weighAgainstMoves(e *file, revision *wire.Revision) {
 	case revision.WroteContent() && revision.Kind == wire.Kind_FILE && !revision.Deleted && e.Alive():
 		c.overwrites[revision.Device] = revision
 	case revision.Deleted && !f.RolledBack && !race.IsRenamedOver(e.Remote, c.overwrites[revision.Device], revision):
-		c.moveIfCarried(e, revision.First)
+		if c.moveIfCarried(e, revision.First); f.Cursor == nil && e.isDir() && e.Alive() && c.isMoving(e, nil) && !c.listing.IsListed(e.key.shared()) {
+			c.notify(c.path(e), "it was deleted elsewhere before it was moved here, and what this device had never listed in it could not be brought back")
+		}
 	}
 }
 
@@ -156,7 +158,7 @@ func (c *Core) sendMoved(e *file, move *op) {
 	switch {
 	case !e.exists() || e.Alive() || e.isDir() || move.Position <= e.folder.lostUpTo || e.Unsent != nil ||
 		slices.ContainsFunc(c.queued[e.key], func(o *op) bool { return o.Op.Verb == wire.Op_WRITE }):
-	case e.Saved == nil || e.Saved.Partial:
+	case e.Saved == nil || e.Saved.Partial && uint64(c.store.BytesOnDisk(e.Saved.Body)) < e.Saved.Content.GetSize(): // Reads may have fetched it all.
 		c.notify(c.pathAt(move.folder, move.Op.Place), "it was deleted elsewhere before it was moved here, and could not be brought back")
 	default:
 		e.Unsent = &entry.Unsent{Op: c.newOpID(), Blocks: entry.ChangedBlocks(nil, e.Saved.Content)}

@@ -3,6 +3,8 @@ package files_test
 import (
 	"os"
 	"path"
+	"slices"
+	"syscall"
 	"testing"
 	"time"
 
@@ -88,6 +90,56 @@ func TestAMoveKeepsWhatTheServersHaveForgotten(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestAMoveKeepsWhatWasReadOfAForgottenTreeAndTellsOfTheRest(t *testing.T) {
+	inBubble(t, func(t *testing.T, s *servers) {
+		a, b := s.studio(), s.joinAsIf("b", hugeFolder)
+		frame := b.read("shots/7/7")
+		b.requireError("kept", syscall.ENOENT)
+		b.disconnect()
+		b.rename("shots", "kept")
+		a.remove("shots")
+		a.wait()
+		s.dropHistory()
+		s.ageHistory()
+		connectInTurn(b, a)
+		settle(a, b)
+		require.Equal(t, frame, a.read("kept/7/7"))
+		for _, lacking := range []string{"kept", "kept/7", "kept/7/0"} {
+			require.Contains(t, b.told(), lacking)
+		}
+		require.NotContains(t, b.told(), "kept/7/7")
+	})
+}
+
+func TestADeletionSparesWhatItsTwinHasMovedThoughItFollowsAMoveOfItsOwn(t *testing.T) {
+	for _, steps := range []string{"mv in/d other;rm other/f;s", "mv in other;rm other/d/f;s"} {
+		eachWay(t, "the file is only in history", func(_ *testing.T, s *servers, isTwin bool) bool {
+			mover, deleter := s.join("a"), s.join(map[bool]string{false: "b", true: "a"}[isTwin])
+			mover.play("md keep;md in;md in/d;u in/d/f")
+			settle(mover, deleter)
+			deleter.disconnect()
+			mover.play("mv in/d keep/d;s")
+			deleter.play(steps)
+			deleter.connect()
+			return !slices.Contains(contents(requireSame(mover, deleter)), unread)
+		})
+	}
+}
+
+func TestAMoveUndoesItsTwinsDeletionThatItLearnsOfFromAListOfFiles(t *testing.T) {
+	inBubble(t, func(t *testing.T, s *servers) {
+		mover, twin := s.join("a"), s.join("a")
+		mover.play("md keep;md in;md in/d;u in/d/f")
+		settle(mover, twin)
+		mover.disconnect()
+		mover.play("mv in/d keep/d;s")
+		twin.play("rm in/d/f;s")
+		s.snapshotByRevision(mover, func() {})
+		mover.connect()
+		require.Equal(t, unread, requireSame(mover, twin)["keep/d/f"])
+	})
 }
 
 func TestADeletionHasNotSeenAMoveThatArrivesWhileItSettles(t *testing.T) {

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"vouch/internal/device/files"
+	"vouch/internal/sim/faultdisk"
 	"vouch/internal/wire"
 )
 
@@ -163,6 +164,46 @@ func TestAMovedFileIsNoNewsToThoseWhoReadWhatItReplaces(t *testing.T) {
 	})
 }
 
+// restartMachine empties its memory. The client has ended.
+func (m *mover) restartMachine() {
+	m.outside, m.boots = faultdisk.New(faultdisk.Memory(), 1), m.boots+1
+	m.start()
+	m.connectToBoth(wire.Permission_WRITE)
+}
+
+// equalOutlastsAStaleDeletion plays some steps once job/a1 has an equal in the archive, which a colleague deletes without having heard of them.
+func (s *servers) equalOutlastsAStaleDeletion(t *testing.T, steps func(*mover)) bool {
+	m, colleague := s.moverOf("a1")
+	m.archiveIsOpen.Store(true)
+	m.write("../archive/a1", "1")
+	m.wait()
+	m.restart()
+	duplicate, err := m.Inspect("archive/a1")
+	require.NoError(t, err)
+	steps(m)
+	m.wait()
+	s.meta.Commit(archiveID, "b", &wire.Op{Id: []byte("a stale deletion"), Verb: wire.Op_DELETE, File: duplicate.File, Parent: duplicate.Shown.Id, Place: duplicate.Shown.Place})
+	m.disconnect()
+	m.connectToBoth(wire.Permission_WRITE)
+	settle(m.member, colleague)
+	require.NoError(t, m.Audit())
+	return m.program().finds("../archive/a1")
+}
+
+func TestAMoveOntoAnEqualFileCountsThoughThePowerFailsBeforeItsDeletion(t *testing.T) {
+	eachWay(t, "the file is only in history", func(t *testing.T, s *servers, losesPower bool) bool {
+		return !s.equalOutlastsAStaleDeletion(t, func(m *mover) {
+			m.program().read("job/a1")
+			m.program().read("../archive/a1")
+			if losesPower {
+				m.cutPower(faultdisk.LoseEverything)
+				m.restartMachine()
+			}
+			m.program().unlinkName("job/a1")
+		})
+	})
+}
+
 func TestAMoveOntoAnEqualFileCountsThoughNothingTiesItsSteps(t *testing.T) {
 	read := func(m *mover, name string) string { return m.program().read(name) }
 	remove := func(m *mover, name string) { m.program().unlinkName(name) }
@@ -184,6 +225,13 @@ func TestAMoveOntoAnEqualFileCountsThoughNothingTiesItsSteps(t *testing.T) {
 			m.restart()
 			remove(m, "job/a1")
 		}, true},
+		"compared before the machine restarts": {func(m *mover) {
+			read(m, "job/a1")
+			read(m, "../archive/a1")
+			m.stop()
+			m.restartMachine()
+			remove(m, "job/a1")
+		}, true},
 		"by a detour, with a restart": {func(m *mover) {
 			text := read(m, "job/a1")
 			m.restart()
@@ -203,21 +251,7 @@ func TestAMoveOntoAnEqualFileCountsThoughNothingTiesItsSteps(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			inBubble(t, func(t *testing.T, s *servers) {
-				m, colleague := s.moverOf("a1")
-				m.archiveIsOpen.Store(true)
-				m.write("../archive/a1", "1")
-				m.wait()
-				m.restart()
-				duplicate, err := m.Inspect("archive/a1")
-				require.NoError(t, err)
-				c.steps(m)
-				m.wait()
-				s.meta.Commit(archiveID, "b", &wire.Op{Id: []byte("a stale deletion"), Verb: wire.Op_DELETE, File: duplicate.File, Parent: duplicate.Shown.Id, Place: duplicate.Shown.Place})
-				m.disconnect()
-				m.connectToBoth(wire.Permission_WRITE)
-				settle(m.member, colleague)
-				require.Equal(t, c.isMove, m.program().finds("../archive/a1"))
-				require.NoError(t, m.Audit())
+				require.Equal(t, c.isMove, s.equalOutlastsAStaleDeletion(t, c.steps))
 			})
 		})
 	}

@@ -15,21 +15,25 @@ func TestADirectorySwapSparesWhatItsSuccessorNeverHad(t *testing.T) {
 	// Each step is another program's. "make" begins the new directory, and "b" steps are a colleague's.
 	const swap = "mv site old;mv new site;rm old"
 	for steps, isKept := range map[string]bool{
-		"make;b u site/d/f;" + swap:                                true,
-		"make;b u site/d/added;" + swap:                            true,
-		"make;b u site/d/f;r site/d/f;" + swap:                     true,
-		"make;b u site/d/f;restart;" + swap:                        true,
-		"make;b u site/d/f;exchange;rm new":                        true,
-		"make;mv site old;mv new site;b u old/d/f;rm old":          true,
-		"make;b u site/d/f;" + swap + ";s;rm old":                  false,
-		"b u site/d/f;make;" + swap:                                false,
-		"make;b u site/d/f;mv site old;rm old":                     false,
-		"make;b u site/d/f;mv site old;mv new site;later;rm old":   false,
-		"make;b u site/d/f;mv site old;mv old site;rm site":        false,
-		"md new;b u site/d/added;" + swap:                          false, // A spool is rotated.
-		"make;exchange;b u site/d/added;rm site/d/added":           false,
-		"make;b u site/d/f;copy;" + swap + ";rm site/d/f":          false,
-		"make;b u site/d/f;mv site old;later;mv new site;s;rm old": false,
+		"make;b u site/d/f;" + swap:                                      true,
+		"make;b u site/d/added;" + swap:                                  true,
+		"make;b u site/d/f;r site/d/f;" + swap:                           true,
+		"make;b u site/d/f;restart;" + swap:                              true,
+		"make;b u site/d/f;mv site old;mv new site;restart;rm old":       true,
+		"make;b u site/d/f;mv site old;crash;mv new site;rm old":         true,
+		"make;b u site/d/f;" + swap + ";restart;s;rm old":                false,
+		"make;b u site/d/f;mv site old;mv new site;later;restart;rm old": false,
+		"make;b u site/d/f;exchange;rm new":                              true,
+		"make;mv site old;mv new site;b u old/d/f;rm old":                true,
+		"make;b u site/d/f;" + swap + ";s;rm old":                        false,
+		"b u site/d/f;make;" + swap:                                      false,
+		"make;b u site/d/f;mv site old;rm old":                           false,
+		"make;b u site/d/f;mv site old;mv new site;later;rm old":         false,
+		"make;b u site/d/f;mv site old;mv old site;rm site":              false,
+		"md new;b u site/d/added;" + swap:                                false, // A spool is rotated.
+		"make;exchange;b u site/d/added;rm site/d/added":                 false,
+		"make;b u site/d/f;copy;" + swap + ";rm site/d/f":                false,
+		"make;b u site/d/f;mv site old;later;mv new site;s;rm old":       false,
 	} {
 		t.Run(steps, func(t *testing.T) {
 			inBubble(t, func(t *testing.T, s *servers) {
@@ -51,6 +55,8 @@ func TestADirectorySwapSparesWhatItsSuccessorNeverHad(t *testing.T) {
 						time.Sleep(2 * time.Hour)
 					case step == "restart":
 						a.startAgain()
+					case step == "crash":
+						a.crash()
 					default:
 						a.play(step)
 					}

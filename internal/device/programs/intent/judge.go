@@ -66,7 +66,7 @@ type OpenFiles interface {
 }
 
 // Tables are a Judge's in the index.
-type Tables struct{ Views, HasRun, Arrived, Evidence, Consumed tree.Table }
+type Tables struct{ Views, HasRun, Arrived, Evidence, Consumed, Swaps tree.Table }
 
 // Config is what a Judge is made of.
 type Config struct {
@@ -109,7 +109,7 @@ type Judge struct {
 func New(cfg Config) *Judge {
 	j := &Judge{cfg: cfg, core: cfg.Core, rules: cfg.Rules, privacy: newPrivacy(), office: newOffice(), jobs: newJobs(), hosting: newHosting(cfg), misled: finished.Errors{}}
 	j.outputs = outputs.New(cfg.Core)
-	j.taint, j.swaps = j.newTaint(), newSwaps()
+	j.taint = j.newTaint()
 	j.consumed = Inputs{Host: cfg.Core, Index: cfg.Index, Table: cfg.Tables.Consumed, Remote: cfg.Remote}
 	return j
 }

@@ -34,7 +34,7 @@ func (j *Judge) Load(indexIsInDoubt, forgotWork bool) {
 	j.knowledge = knowledge{tick: j.newTicker(), births: newLRU[uint64, birth](maxBirths), rereadings: map[*Handle]*seen.Rereading{}}
 	j.seen = seen.NewTable(j.cfg.Processes.Describe, j.tick, j.log)
 	file, entries, whole := seenfile.Open(j.cfg.Homes)
-	j.seenFile, j.reads = file, moving.OpenRing(j.cfg.Homes.Memory, j.tick())
+	j.seenFile, j.reads = file, moving.OpenRing(j.cfg.Homes.Memory, j.cfg.Homes.State, j.tick())
 	j.seen.WantLogMisses = func() { time.AfterFunc(missDelay, func() { j.core.Locked(j.seen.LogMisses) }) }
 	j.seen.Load(entries)
 	hasRun := j.cfg.Tables.HasRun.Key()
@@ -49,6 +49,7 @@ func (j *Judge) Load(indexIsInDoubt, forgotWork bool) {
 	seenfile.RemoveViews(j.cfg.Homes)
 	j.ledger.Load(indexIsInDoubt)
 	j.consumed.Load()
+	j.loadSwaps()
 	j.recallSources()
 }
 
@@ -136,7 +137,7 @@ func (j *Judge) Prune() { j.seen.Prune() }
 func (j *Judge) Close() {
 	j.cfg.Aftermath.End(j.cfg.Stopwatch())
 	j.ledger.Close()
-	j.reads.Close()
+	j.reads.Close(j.tick())
 	j.seen.LogMisses()
 	j.seenFile.Close(j.liveEntries())
 }

@@ -1,13 +1,16 @@
 package intent
 
 import (
+	"encoding/binary"
 	"slices"
 	"time"
 
 	"github.com/hashicorp/golang-lru/v2/simplelru"
+	"github.com/zeebo/xxh3"
 
 	"vouch/internal/device/rules/entry"
 	"vouch/internal/device/rules/seen"
+	"vouch/internal/device/store/index"
 	"vouch/internal/device/tree"
 	"vouch/internal/wire"
 )
@@ -31,18 +34,58 @@ func spotOf(f *tree.Folder, place *wire.Place) spot {
 	return spot{f.Key(place.Directory), string(place.Name)}
 }
 
+// key stands for the spot where only a number will do.
+func (s spot) key() tree.Key {
+	return s.directory.Folder.Key(xxh3.HashStringSeed(s.name, s.directory.ID))
+}
+
 // moved is a directory that a program here has renamed, and when by Tick.
 type moved struct {
 	tree.Key
 	at int64
 }
 
-type swaps struct {
-	vacated    *simplelru.LRU[spot, moved]
-	successors *simplelru.LRU[tree.Key, moved]
+// lateMoves holds the latest. They are in the index too, since a restart may come between any two steps.
+type lateMoves struct {
+	*simplelru.LRU[tree.Key, moved]
+	index  *index.Index
+	prefix []byte // Then the folder's id and the key → the directory, and when.
 }
 
-func newSwaps() swaps { return swaps{newLRU[spot, moved](maxSwaps), newLRU[tree.Key, moved](maxSwaps)} }
+// loadMoves drops those that are over.
+func (j *Judge) loadMoves(kind uint64) lateMoves {
+	m, now := lateMoves{index: j.cfg.Index, prefix: j.cfg.Tables.Swaps.Key(kind)}, j.tick()
+	m.LRU, _ = simplelru.NewLRU(maxSwaps, func(k tree.Key, _ moved) { m.index.Delete(m.row(k)) }) // It only fails for a bad size.
+	var over [][]byte
+	for row, value := range m.index.From(m.prefix, m.prefix) {
+		f, at := tree.FolderWithID(j.core, binary.BigEndian.Uint64(row[len(m.prefix):])), int64(tree.LastPart(value))
+		if f == nil || now-at >= swapTime {
+			over = append(over, slices.Clone(row))
+		} else {
+			m.Add(f.Key(tree.LastPart(row)), moved{f.Key(binary.BigEndian.Uint64(value)), min(at, now)})
+		}
+	}
+	for _, row := range over {
+		m.index.Delete(row)
+	}
+	return m
+}
+
+func (m lateMoves) row(k tree.Key) []byte {
+	return slices.Concat(m.prefix, tree.EncodeCount(k.Folder.Id), tree.EncodeCount(k.ID))
+}
+
+func (m lateMoves) put(k tree.Key, what moved) {
+	m.Add(k, what)
+	m.index.Put(m.row(k), slices.Concat(tree.EncodeCount(what.ID), tree.EncodeCount(uint64(what.at))))
+}
+
+type swaps struct {
+	vacated    lateMoves // By the spot that each left.
+	successors lateMoves // By the directory that each replaced.
+}
+
+func (j *Judge) loadSwaps() { j.swaps = swaps{j.loadMoves(0), j.loadMoves(1)} }
 
 // noteSwap runs before a program moves an entry.
 func (j *Judge) noteSwap(e tree.File, to *wire.Place) {
@@ -50,12 +93,12 @@ func (j *Judge) noteSwap(e tree.File, to *wire.Place) {
 		return
 	}
 	now := moved{e.Key, j.tick()}
-	if old, found := j.vacated.Peek(spotOf(e.Folder, to)); found && old.Key == e.Key {
+	if old, found := j.vacated.Peek(spotOf(e.Folder, to).key()); found && old.Key == e.Key {
 		j.successors.Remove(e.Key)
 	} else if found && now.at-old.at < swapTime {
-		j.successors.Add(old.Key, now)
+		j.successors.put(old.Key, now)
 	}
-	j.vacated.Add(spotOf(e.Folder, e.Place), now)
+	j.vacated.put(spotOf(e.Folder, e.Place).key(), now)
 }
 
 // successorOf returns the directory that was made here to replace one above a file, and what that has at the file's path. Either may be none.

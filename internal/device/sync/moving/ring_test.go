@@ -14,19 +14,19 @@ import (
 func TestARingKeepsTheLatestReadsThroughRestarts(t *testing.T) {
 	home, now := faultdisk.Memory(), int64(0)
 	for _, count := range []int{ringFrames - 1, 3, 5} {
-		ring := OpenRing(home, now)
+		ring := OpenRing(home, faultdisk.Memory(), now)
 		for range count {
 			now++
 			ring.add(7, read{file: uint64(now), atNs: now})
 		}
-		ring.Close()
+		ring.Close(now)
 	}
-	ring := OpenRing(home, now)
+	ring := OpenRing(home, faultdisk.Memory(), now)
 	reads := ring.take(7)
 	require.Len(t, reads, ringFrames)
 	require.Equal(t, []uint64{8, uint64(now)}, []uint64{reads[0].file, reads[ringFrames-1].file})
 	require.Empty(t, ring.take(7))
-	late := OpenRing(home, now+memory)
+	late := OpenRing(home, faultdisk.Memory(), now+memory)
 	require.Empty(t, late.take(7))
 }
 
@@ -40,7 +40,7 @@ func (c *oneFolder) State(*tree.Folder) *Folder { return &c.state }
 func TestARestartRevivesNoReadThatACopyHasTaken(t *testing.T) {
 	home, f, now := faultdisk.Memory(), &tree.Folder{Folder: &entry.Folder{Id: 7}}, int64(0)
 	start := func() Moves {
-		ring := OpenRing(home, now)
+		ring := OpenRing(home, faultdisk.Memory(), now)
 		return Moves{Core: new(oneFolder), Ring: &ring, Tick: func() int64 { now++; return now }}
 	}
 	copied, other, first := version{Sum: 1, Size: 10}, version{Sum: 3, Size: 20}, start()
@@ -58,6 +58,6 @@ func FuzzARingTakesNoDamagedFrame(f *testing.F) {
 		home := faultdisk.Memory()
 		file, _ := home.OpenFile(ringName, os.O_RDWR|os.O_CREATE, 0o600)
 		_, _ = file.WriteAt(data, 0)
-		require.Empty(t, OpenRing(home, 0).earlier)
+		require.Empty(t, OpenRing(home, faultdisk.Memory(), 0).earlier)
 	})
 }

@@ -1,0 +1,9 @@
+# A moved tree lost what had been read of it
+
+- **Case:** a device moves a tree offline. A colleague deletes it, and its history is dropped or expires before that device returns. The servers can then bring back only the directories, so the device sends what it has.
+- **As it was listed:** with names on demand, only the known files come back.
+- **What a test showed:** it was worse. A file on demand did not come back though it had been read whole, and those bytes were its last copy. And of names that were never listed, nobody was told.
+- **Cause:** a file stays "partial" however much of it reads have fetched, and such a one was never sent.
+- **Fix:** one whose body is as large as the file is sent. Its blocks are checked against their hashes as ever. `vouch status` names each moved directory that was deleted and never listed.
+- **What no rule can mend:** the other files' bytes were only on the servers, where an order or the 90 days ended them. That is [a limit](../losses-beyond-reach.md), with or without their names.
+- **Test:** `TestAMoveKeepsWhatWasReadOfAForgottenTreeAndTellsOfTheRest`.
