@@ -104,7 +104,7 @@ It now says so only once they are listed, which offline means waiting. The first
 
 - A return still reads one page of the log, up to 1 MiB.
 - A `find` over the folder costs the whole list and its memory: no name is forgotten again. So does following a folder from when it was small.
-- If a tree is deleted, and its history dropped, while a move of it is queued, only its known files come back.
+- If a tree is deleted, and its history dropped, while a move of it is queued, [only the files that are on this disk come back](bugs/a-moved-tree-lost-what-had-been-read.md), and `vouch status` names what could not.
 - Offline, no new name can be made in a directory of over 512 names that was never listed, so neither can a save by rename. A pin mends that.
 - A move above a lock in an unknown directory is undone afterwards, with a notice, and not refused.
 - After a lost index, an unpinned file that a colleague has moved meanwhile is fetched again.

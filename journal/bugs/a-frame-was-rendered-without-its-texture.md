@@ -35,3 +35,13 @@ These synced unmarked, the first three on real mounts:
 - **Still syncing:** a loop, a pool of forks, and a loop that opens its output first, as root and as a user.
 - **Cost:** a batch of up to 64 files that looks at all before it converts any has those ahead of the unreadable one held.
 - **Left:** past 64 inputs the first frame is forgotten, so a long film passes. Asking that an output be begun after the failure would not catch one that is written at the end.
+
+## A batch is marked
+
+A batch that needs the unreadable file for every output, such as a watermark that lies among its photographs, had been listed as a limit, since its calls and names are those of one that skips an input.
+That proves that the two cannot be told apart, and not that both must leave in silence. The failure was ours and was seen, and a harmful history with a commoner healthy twin is what a mark is for.
+So a batch's outputs now leave with a mark until its program has read that file. The long film gets one too.
+
+- **Cost:** a batch that only skipped a file has all its later outputs marked, where the last release left them unmarked. It takes a failed read, so an outage of over 70 s or a device that was offline. That batch also lacks an output, of which nothing else told.
+- **Wrong at first:** an editor's temporary file is called after its document, and so passed for a batch's output and kept the mark. The rename that shows an edit now takes either mark away.
+- **Still open:** neither is held. `TestABatchThatLacksItsWatermarkIsHeldThoughThatLiesAmongItsInputs` requires the mark, and is marked for the hold.

@@ -13,7 +13,8 @@
 **That left** the file in both folders once the grant was given again, which the sixth release did not. Having the deletion wait for the grant ended that,
 but the original then counted as still to come, and `vouch wait` never returned. Now the original comes back, and the record keeps its revision.
 When the copy is acknowledged after all, that revision is deleted as a colleague would, so any edit or move since wins.
-A crash between that acknowledgment and the deletion leaves the file in both.
+That deletion is queued in the acknowledgment's own transaction. It was queued by the next round of upkeep, and a crash between the two left the file in both.
+The gap did not show in 30 runs of its test, which fails once that round is put off by a millisecond.
 
 **Wrong at first.** Only the file's own revision was compared. A tester renamed its directory, which was then deleted under the new name. The places above it count too.
 

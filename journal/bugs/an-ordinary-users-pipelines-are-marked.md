@@ -10,3 +10,12 @@
 - **Rejected:** dropping the mark, which would let a killed producer's half file pass in silence. `CAP_NET_ADMIN` on the program, which gives far more. A relay of a user's own exits, whose news would come after the shell's next step.
 - **Left:** a client that was not installed from the package. Only Linux 7.3 was tried: an older kernel may refuse the filter.
 - **Tests:** `TestALentConnectorTellsOnlyOfItsOwnUsersProcesses`, `TestAClientThatIsLentTheConnectorTellsQuickPipelinesApart`, `TestDoctorSaysWhenTheClientCannotHearHowProgramsEnd`.
+
+## No limit after all
+
+A killed producer under `sudo` had been listed as a limit, like one that ended well. That proof does not hold: the last release marks both, and the client hears the producer's fork and never its exit.
+It is a row again, and `TestAClientThatIsLentTheConnectorDoubtsAnotherUsersKilledProducer` shows it on a real mount.
+
+A fix would have the client hear every exit, where it now asks only for failures, and doubt a sibling whose exit never came. An exit is announced after its parent may have collected it, and an earlier `sudo` in the same script is such a sibling too.
+Both would mark healthy pipelines in the usual installation, which the lent connector is there to end, so it was not built.
+`TestAClientThatIsLentNoConnectorMarksNoHealthyPipeline` is marked for a client that is not from the package.

@@ -5,5 +5,12 @@
 - **Last, and not first:** the servers are still asked before it, so rot in a synced file is mended as before. The damaged bytes go to quarantine, and the incident is reported.
 - **Rejected:** mending a draft that has no hash yet, or a held one. Only the sum could confirm that, and 1 in 130,000 pages of other damage would pass for one bit.
 - **Two flips in a page:** the sums' difference is then that of two bits, found by one lookup for each of 32,768. A quarter of such pages allow a second pair, so up to 256 choices are tried against the hash. An edit is now mended before it is applied too, from its layout's sums.
-- **Left:** a file of one page has no sum, and trying its 500 million pairs against the hash would take about half an hour, by arithmetic. Storing its sum would add 9 bytes to the entry of nearly half of all files, for a fault that needs two flips within 4 KiB of an unsent save. Three flips in a page allow about 2,700 guesses, and are not tried. Nor is a save that has no hash yet.
+- **A file of one page** had no sum, and trying its 500 million pairs against the hash would take about half an hour, by arithmetic. Storing the sum was first refused, since it would add to the entry of nearly half of all files. But only a device's own saves can be an only copy, so those now have it, in 11 bytes, and downloads do not.
+  Reads of such a file still go by its hash. By the sum they would have passed a swap of two files that end with their own CRC.
+- **Left:** a save that has no hash yet.
 - **Tests:** `TestOneFlippedBitInAnOnlyCopyIsMended`, and the others in its file. Tests of lost saves flipped one bit, and now flip a whole byte (`faultdisk.FlipByte`), so that they still reach what they test.
+
+## Three bits
+
+We ran the search, outside the product: for a page of 4 KiB it took 5.0 s of a processor, once, and left 2,740 guesses, each of which needs a hash of up to 4 MiB.
+Nothing tells three flips from a bad sector beforehand, so every read of any other damage would wait that long for each page, and then fail as it does now. It was not built, and a fourth bit would be the next row.

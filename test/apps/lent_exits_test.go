@@ -15,6 +15,7 @@ import (
 
 	"vouch/internal/device/front/process"
 	"vouch/internal/testbed"
+	"vouch/internal/testbed/known"
 )
 
 // lendExits does what vouch-exits.socket and its service do, and returns the socket.
@@ -80,15 +81,21 @@ func TestALentConnectorTellsOnlyOfItsOwnUsersProcesses(t *testing.T) {
 	require.Equal(t, "['exit', 'fork'] []", lines.Text())
 }
 
-func TestAClientThatIsLentTheConnectorTellsQuickPipelinesApart(t *testing.T) {
+// pairWithLender has a first device that may not open the connector itself.
+func pairWithLender(t *testing.T, socket func(*testing.T) string) (_ *testbed.Bed, a, b testbed.Device) {
 	need(t, "setpriv")
 	if os.Geteuid() != 0 || lackedWithConnector() != 0 {
 		t.Skip("lending the process connector takes root, outside a container")
 	}
 	bed, a, b := pair(t)
 	bed.Shutdown("dev1")
-	bed.RestartUnder("dev1", "env", process.LenderVariable+"="+lendExits(t), "setpriv", "--bounding-set", "-net_admin")
+	bed.RestartUnder("dev1", "env", process.LenderVariable+"="+socket(t), "setpriv", "--bounding-set", "-net_admin")
 	a.Wait()
+	return bed, a, b
+}
+
+func TestAClientThatIsLentTheConnectorTellsQuickPipelinesApart(t *testing.T) {
+	bed, a, b := pairWithLender(t, lendExits)
 	const rounds = 10
 	for i := range rounds {
 		a.Write(fmt.Sprint("healthy", i), goodText)
@@ -107,4 +114,49 @@ func TestAClientThatIsLentTheConnectorTellsQuickPipelinesApart(t *testing.T) {
 		require.True(t, b.Read(killed) == goodText || markOn(b, killed) != "", killed)
 	}
 	require.NotContains(t, a.Run("doctor").Stdout, "how programs end")
+}
+
+// pipeLate shortens a good file through a pipeline whose producer has been collected before that is opened. The producer runs a last command.
+func pipeLate(t *testing.T, bed *testbed.Bed, a testbed.Device, name, as, last string) {
+	const consumer = `import os, sys, time
+producer, text = sys.stdin.read().split()
+while os.path.exists("/proc/" + producer): time.sleep(0.01)
+with open(sys.argv[1], "w") as file: file.write(text)`
+	a.Write(name, goodText)
+	bed.Sync()
+	sh(t, a, fmt.Sprintf("set +e; %s sh -c 'echo $$ short; %s' | /usr/bin/python3 -c '%s' %s; true", as, last, consumer, name))
+	bed.Sync()
+}
+
+// needClosedConnector skips where the kernel lets anyone listen.
+func needClosedConnector(t *testing.T) {
+	const listen = "import socket; socket.socket(socket.AF_NETLINK, socket.SOCK_DGRAM, 11).bind((0, 1))"
+	if exec.Command("setpriv", "--bounding-set", "-net_admin", "/usr/bin/python3", "-c", listen).Run() == nil {
+		t.Skip("this kernel opens its process connector to all")
+	}
+}
+
+func TestAClientThatIsLentTheConnectorDoubtsAnotherUsersKilledProducer(t *testing.T) {
+	needClosedConnector(t)
+	bed, a, b := pairWithLender(t, lendExits)
+	pipeLate(t, bed, a, "own", "", "kill -9 $$")
+	require.True(t, b.Read("own") == goodText || markOn(b, "own") != "")
+	pipeLate(t, bed, a, "other", "setpriv --reuid 65534", "kill -9 $$")
+	var fault error
+	if b.Read("other") != goodText && markOn(b, "other") == "" {
+		fault = errors.New("half a file has no mark")
+	}
+	known.Fails(t, "has no mark", fault)
+}
+
+func TestAClientThatIsLentNoConnectorMarksNoHealthyPipeline(t *testing.T) {
+	needClosedConnector(t)
+	bed, a, b := pairWithLender(t, func(t *testing.T) string { return filepath.Join(t.TempDir(), "none") })
+	pipeLate(t, bed, a, "healthy", "", "true")
+	require.Equal(t, "short", b.Read("healthy"))
+	var fault error
+	if mark := markOn(b, "healthy"); mark != "" {
+		fault = errors.New(mark)
+	}
+	known.Fails(t, "a program that may have been piping it", fault)
 }

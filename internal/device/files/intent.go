@@ -18,7 +18,7 @@ import (
 
 const (
 	consumedTable table = '}' // See intent.Inputs.
-	swapTable     table = '<' // See intent.lateMoves.
+	swapTable     table = '|' // See intent.lateMoves.
 )
 
 // forIntent is the core as an intent.Core.

@@ -93,24 +93,31 @@ func TestAMoveKeepsWhatTheServersHaveForgotten(t *testing.T) {
 }
 
 func TestAMoveKeepsWhatWasReadOfAForgottenTreeAndTellsOfTheRest(t *testing.T) {
-	inBubble(t, func(t *testing.T, s *servers) {
-		a, b := s.studio(), s.joinAsIf("b", hugeFolder)
-		frame := b.read("shots/7/7")
-		b.requireError("kept", syscall.ENOENT)
-		b.disconnect()
-		b.rename("shots", "kept")
-		a.remove("shots")
-		a.wait()
-		s.dropHistory()
-		s.ageHistory()
-		connectInTurn(b, a)
-		settle(a, b)
-		require.Equal(t, frame, a.read("kept/7/7"))
-		for _, lacking := range []string{"kept", "kept/7", "kept/7/0"} {
-			require.Contains(t, b.told(), lacking)
-		}
-		require.NotContains(t, b.told(), "kept/7/7")
-	})
+	for _, listsFirst := range []bool{false, true} {
+		inBubble(t, func(t *testing.T, s *servers) {
+			a, b := s.studio(), s.joinAsIf("b", hugeFolder)
+			frame := b.read("shots/7/7")
+			b.requireError("kept", syscall.ENOENT)
+			b.disconnect()
+			b.rename("shots", "kept")
+			a.remove("shots")
+			a.wait()
+			s.dropHistory()
+			s.ageHistory()
+			lacking := []string{"kept/7", "kept/7/0"}
+			if listsFirst { // Otherwise the move may bring its own directory back before the list is made.
+				require.NoError(t, b.snapshot(b.Core))
+				lacking = append(lacking, "kept")
+			}
+			connectInTurn(b, a)
+			settle(a, b)
+			require.Equal(t, frame, a.read("kept/7/7"))
+			for _, name := range lacking {
+				require.Contains(t, b.told(), name)
+			}
+			require.NotContains(t, b.told(), "kept/7/7")
+		})
+	}
 }
 
 func TestADeletionSparesWhatItsTwinHasMovedThoughItFollowsAMoveOfItsOwn(t *testing.T) {

@@ -3,6 +3,7 @@ package files_test
 import (
 	"context"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -109,5 +110,35 @@ func TestAMoveOfTheSixthReleaseKeepsTheOriginalIfARestoreLosesItsCopy(t *testing
 		colleague.connect()
 		time.Sleep(time.Minute)
 		require.Equal(t, "1", colleague.tree()["job/a1"])
+	})
+}
+
+func TestAnOriginalThatARestoreKeptGoesThoughTheClientStopsAsItsCopyArrives(t *testing.T) {
+	inBubble(t, func(t *testing.T, s *servers) {
+		m, colleague := s.moverOf("a1")
+		m.moveAndRestore(colleague)
+		m.connect()
+		colleague.connect()
+		time.Sleep(time.Minute)
+		m.disconnect()
+		m.setFolders(wire.Permission_WRITE)
+		m.online.Store(true)
+		m.hangUp = func() {}
+		m.SetConnected(true)
+		require.NoError(t, m.LearnSnapshot(archiveID, func([]byte) (*wire.SnapshotReply, error) {
+			return folder.Snapshot(s.meta.View(), &wire.SnapshotRequest{Folder: archiveID})
+		}))
+		for hasArrived := false; !hasArrived; {
+			request, err := m.NextCommit(t.Context())
+			require.NoError(t, err)
+			outcomes, added := s.meta.Commit(archiveID, m.name, request.Ops...)
+			require.NoError(t, m.Learn(&wire.Update{Folder: archiveID, Revisions: added}))
+			hasArrived = slices.ContainsFunc(added, func(r *wire.Revision) bool { return r.Kind == wire.Kind_FILE })
+			m.FinishCommit(request, &wire.CommitReply{Outcomes: outcomes})
+		}
+		m.restart()
+		time.Sleep(time.Minute)
+		require.Empty(t, colleague.tree())
+		require.Equal(t, "1", m.read("../archive/job/a1"))
 	})
 }

@@ -59,6 +59,7 @@ func (c *Core) finishAnswered(f *folder) {
 		}
 	}
 	f.queue.Compact(len(f.queue.Front()))
+	c.moves().EndKept(f.shared())
 	c.hashIfNext(f)
 }
 

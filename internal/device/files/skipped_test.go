@@ -14,20 +14,21 @@ import (
 )
 
 func TestABatchSkipsAnUnreadableFileAndARenderDoesNot(t *testing.T) {
-	// r reads, x fails to, w writes, and t writes through a temporary file. What is held ends in "!", and a small file that may be its marker in "?".
+	// r reads, x fails to, w writes, and t writes through a temporary file. What is held ends in "!", and what is marked in "?".
 	for name, steps := range map[string]string{
-		"a batch":                    "r in/a.png;w a.jpg;x in/b.png;r in/c.png;w c.jpg;r in/d.gif;w small-d.jpg",
-		"whose first file fails":     "x in/b.png;r in/c.png;w c.jpg;r in/a.png;t a.png",
-		"through temporary files":    "x in/b.png;r in/c.png;t c.jpg;r in/a.png;t a.jpg",
-		"that goes to another place": "r in/a.png;w a.jpg;x in/b.png;r more/e.png;w e.jpg",
+		"a batch":                    "r in/a.png;w a.jpg;x in/b.png;r in/c.png;w c.jpg?;r in/d.gif;w small-d.jpg?",
+		"whose first file fails":     "x in/b.png;r in/c.png;w c.jpg?;r in/a.png;t a.png?",
+		"through temporary files":    "x in/b.png;r in/c.png;t c.jpg?;r in/a.png;t a.jpg?",
+		"that goes to another place": "r in/a.png;w a.jpg;x in/b.png;r more/e.png;w e.jpg?",
 		"that makes do, and sums up": "r in/a.png;w a.jpg;x in/b.png;w b.jpg!;r in/c.png;w c.jpg?;w index!;t all.zip!",
 		"that lacks its watermark":   "x more/e.png;r in/a.png;w a.jpg!;r in/c.png;t c.jpg!",
 		"that lacks a second input":  "x in/b.png;r in/b.txt;w b.jpg!;r in/c.png;w c.jpg?",
+		"whose second try succeeds":  "x in/b.png;r in/c.png;w c.jpg?;r in/b.png;w b.jpg;r in/a.png;t a.jpg",
 		"a render":                   "r shot.blend;r in/a.png;x in/b.png;r in/c.png;w shot.png!;w 0001.png!;w cache!",
 		"whose scenes share a file":  "r in/a.png;x in/b.png;w a.jpg!;r in/c.png;x in/b.png;w c.jpg!",
 		"that opens its scene again": "r in/a.png;x in/b.png;r in/a.png;w a.jpg!",
 		"a film of a range":          "r in/a.png;x in/b.png;r in/c.png;w a-c.mp4!",
-		"a batch of similar names":   "r in/a.png;w a.jpg;x in/b.png;r in/a_2.png;w a_2.jpg;r more/a.png;w a.webp",
+		"a batch of similar names":   "r in/a.png;w a.jpg;x in/b.png;r in/a_2.png;w a_2.jpg?;r more/a.png;w a.webp?",
 		"that converts its textures": "r shot.blend;r in/a.png;w a.tx;x in/b.png;w shot.png!",
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -79,6 +80,33 @@ func TestALongFilmThatLacksAFrameIsHeldThoughItIsCalledAfterItsLast(t *testing.T
 		time.Sleep(time.Minute)
 		return a.state(film) != "held"
 	})
+}
+
+func TestABatchThatLacksItsWatermarkIsHeldThoughThatLiesAmongItsInputs(t *testing.T) {
+	eachWay(t, "it leaves", func(t *testing.T, s *servers, isAmongThem bool) bool {
+		state := s.stateOfBatch(map[bool]string{false: "mark.png", true: "in/mark.png"}[isAmongThem], "a.jpg")
+		require.Contains(t, []string{"held", "doubted"}, state)
+		return state != "held"
+	})
+}
+
+func TestABatchThatSkipsAFileIsNotHeldThoughItNumbersItsOutputs(t *testing.T) {
+	eachWay(t, "it is held", func(_ *testing.T, s *servers, isNumbered bool) bool {
+		return s.stateOfBatch("in/b.png", map[bool]string{false: "a.jpg", true: "0001.jpg"}[isNumbered]) == "held"
+	})
+}
+
+// stateOfBatch has a program fail to read one file, and then make an output of in/a.png.
+func (s *servers) stateOfBatch(unreadable, output string) string {
+	a, b := s.join("a"), s.join("b")
+	b.play("md in;w in/a.png;w " + unreadable)
+	settle(b, a)
+	program := a.as(newEditor())
+	a.failToRead(program, unreadable)
+	program.read("in/a.png")
+	program.open(output, os.O_WRONLY|os.O_CREATE).write("a picture").close()
+	time.Sleep(time.Minute)
+	return a.state(output)
 }
 
 func TestAProgramThatCannotReadAColleaguesNewerFileLacksIt(t *testing.T) {

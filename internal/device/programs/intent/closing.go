@@ -25,6 +25,7 @@ type Use struct {
 	// committed is one more than the draft's count of changes when a close made it a finished save.
 	committed     uint64
 	hadInputs     uint64        // Likewise, if its program lacked nothing for it at its last close.
+	skipsInput    bool          // It had failed to read a file all the same, as a batch does.
 	outlived      *time.Timer   // Takes back the mark of a close that no release follows.
 	opened        int64         // By Tick.
 	passed        *held.Intake  // The last that was looked into.
@@ -98,7 +99,7 @@ func (j *Judge) Flush(h *Handle, closer vfs.Closer) {
 			author, name := cmp.Or(w.Author, h.Use.program), nameAt(j.entryOf(h.Inode).GetPlace())
 			author.NoteOutput(name)
 			if h.Use.hadInputs = 0; !w.Mapped && !author.Lacks(name) {
-				h.Use.hadInputs = w.Changes + 1
+				h.Use.hadInputs, h.Use.skipsInput = w.Changes+1, author.Lacks(seen.Name{})
 			}
 		}
 	}
@@ -132,8 +133,8 @@ func (j *Judge) Mark(h *Handle, outlived func()) (isFinal bool) {
 	if u.Unmark(); w.endsWithFsync(u) && !u.AwaitsEnd() {
 		u.committed = w.Changes + 1
 	}
-	if h.IsFinal() && j.lacksInput(h) { // End will not judge it.
-		w.Marks.Add(finished.LacksInput)
+	if h.IsFinal() { // End will not judge it.
+		w.Marks.Add(j.lackOf(h))
 	}
 	u.outlived = time.AfterFunc(releaseDelay, func() {
 		j.core.Locked(func() {
@@ -219,8 +220,8 @@ func (j *Judge) describeSave(h *Handle) finished.Save {
 
 // Misgiving is the reason to mark what a handle has written, if its programs give one.
 func (j *Judge) Misgiving(h *Handle) string {
-	if j.lacksInput(h) {
-		return finished.LacksInput
+	if lack := j.lackOf(h); lack != "" {
+		return lack
 	}
 	return h.Use.Misgiving(j.describeSave(h))
 }
@@ -232,9 +233,8 @@ func (j *Judge) IfCutOff(h *Handle) string { return h.Use.IfCutOff(j.describeSav
 func (j *Judge) End(h *Handle, verdict finished.Verdict) {
 	if verdict.Outcome == finished.Finished && h.isJudged() {
 		marks, save := &h.Inode.Draft().Marks, j.describeSave(h)
-		if marks.Add(h.Use.Misgiving(save)); j.lacksInput(h) {
-			marks.Add(finished.LacksInput)
-		}
+		marks.Add(h.Use.Misgiving(save))
+		marks.Add(j.lackOf(h))
 		j.cfg.Aftermath.Follow(h.Use.Use, save, marks.Add)
 	}
 	if h.Use != nil {
@@ -272,20 +272,30 @@ func (j *Judge) judgeSource(h *Handle) finished.Verdict {
 		}
 		n.Draft().isUnheld = true
 	case h.harm == seen.Patch && j.savedSize(n) > 0: // An edit in place is only marked for what its program lacks.
-	case j.lacksInput(h) && j.isShared(n) && !j.awaitsItsName(j.entryOf(n)): // Any other is marked, and held by its rename.
+	case j.lackOf(h) == finished.LacksInput && j.isShared(n) && !j.awaitsItsName(j.entryOf(n)): // Any other is marked, and held by its rename.
 		return held.WithoutInput
 	}
 	return finished.Verdict{}
 }
 
-// lacksInput reports a save that may be all that its program could make without a file. One that it had closed by then,
+// lackOf is the reason to doubt a save that may be all that its program could make without a file, if there is one. One that it had closed by then,
 // is editing or only adds to is not, and neither is a copier's or version control's, whose files each have a source of their own.
-func (j *Judge) lacksInput(h *Handle) bool {
+func (j *Judge) lackOf(h *Handle) (reason string) {
 	w, e := h.Inode.Draft(), j.entryOf(h.Inode)
-	program := cmp.Or(w.Author, h.Use.program)
-	isAppend := w.Author == nil && j.savedSize(h.Inode) > 0
-	if e.Entry == nil || h.Use.hadInputs == w.Changes+1 || !program.Lacks(nameAt(e.Place)) || isAppend || program.Edits(j.TargetOf(e)) {
-		return false
+	program, isUnchanged := cmp.Or(w.Author, h.Use.program), h.Use.hadInputs == w.Changes+1
+	switch {
+	case e.Entry == nil:
+		return ""
+	case !isUnchanged && program.Lacks(nameAt(e.Place)):
+		reason = finished.LacksInput
+	case isUnchanged && h.Use.skipsInput, !isUnchanged && program.Lacks(seen.Name{}):
+		reason = finished.SkipsInput
+	default:
+		return ""
 	}
-	return h.Use.FollowsItsInput(j.describeSave(h)) && !habits.BringsTrees.Of(string(w.Writer))
+	isAppend := w.Author == nil && j.savedSize(h.Inode) > 0
+	if isAppend || program.Edits(j.TargetOf(e)) || !h.Use.FollowsItsInput(j.describeSave(h)) || habits.BringsTrees.Of(string(w.Writer)) {
+		return ""
+	}
+	return reason
 }

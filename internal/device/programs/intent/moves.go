@@ -65,8 +65,8 @@ func (m *Move) Place(e, heir tree.File) Placing {
 	j := m.j
 	m.judged = j.judgePlacing(m.process, e, heir, m.to)
 	p, name := m.judged.Program, nameAt(m.to)
-	if p.NoteOutput(name); carries(e, held.WithoutInput) && p.Lacks(seen.Name{}) && (!p.Lacks(name) || heir.Entry != nil && p.Edits(j.TargetOf(heir))) {
-		j.core.Annotate(e.Key, func(saved *entry.Stored) { saved.Doubt = doubt.Without(saved.Doubt, finished.LacksInput) })
+	if p.NoteOutput(name); (carries(e, held.WithoutInput) || carries(e, finished.Verdict{Reason: finished.SkipsInput})) && p.Lacks(seen.Name{}) {
+		j.reviewLack(e, heir.Entry != nil && p.Edits(j.TargetOf(heir)), !p.Lacks(name))
 	}
 	if m.wasStale = m.Mover.Stale(m.from, seen.Replace); heir.Entry != nil {
 		j.births.Remove(e.Ino())
@@ -74,6 +74,20 @@ func (m *Move) Place(e, heir tree.File) Placing {
 		j.births.Add(e.Ino(), birth{tick: m.born.tick, author: m.born.author, inPlace: sharing.IsDrawnFor(m.fromName, string(m.to.Name))})
 	}
 	return m.judged
+}
+
+// reviewLack runs as a file gets its name, which shows whether it is an edit, or a batch's output.
+func (j *Judge) reviewLack(e tree.File, isEdit, isOfBatch bool) {
+	switch {
+	case isEdit:
+		j.core.Annotate(e.Key, func(saved *entry.Stored) {
+			saved.Doubt = doubt.Without(doubt.Without(saved.Doubt, finished.LacksInput), finished.SkipsInput)
+		})
+	case isOfBatch && carries(e, held.WithoutInput):
+		j.core.Annotate(e.Key, func(saved *entry.Stored) {
+			saved.Doubt = doubt.With(doubt.Without(saved.Doubt, finished.LacksInput), finished.SkipsInput)
+		})
+	}
 }
 
 // HeldTheirs reports whether the file held a colleague's content before the move.

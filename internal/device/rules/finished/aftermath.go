@@ -139,7 +139,7 @@ func Afterwards(reason string) string { return afterwards + reason }
 
 // IsFailure tells the reasons that come of a failure from those that come of not knowing.
 func IsFailure(reason string) bool {
-	return strings.HasPrefix(reason, afterwards) || reason == stepFailed || reason == producerFailed || reason == LacksInput
+	return strings.HasPrefix(reason, afterwards) || reason == stepFailed || reason == producerFailed || reason == LacksInput || reason == SkipsInput
 }
 
 // LateVerdict tells the reasons that would have held a save from those that cannot decide.

@@ -18,6 +18,9 @@ const (
 // LacksInput is the reason to doubt what a program saves after this device has failed one of its reads.
 const LacksInput = "the program writing it could not read another file on its device, and may have gone on without that"
 
+// SkipsInput takes its place for a batch, which has most likely left that file out, but may have needed it for every output.
+const SkipsInput = "the program writing it could not read one of a series of files on its device, and may have needed that for this one too"
+
 // presumesStarved reports a failure that is unlikely to be an answer such as grep's, or an earlier command's.
 func (h *history) presumesStarved() bool {
 	s := h.presumed

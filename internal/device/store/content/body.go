@@ -164,7 +164,7 @@ func (v *Version) readStored(block int, p []byte, within int) (int, error) {
 // blockSums returns a block's page sums, or nil if they must be found from its hash.
 func (v *Version) blockSums(block int) record.Sums {
 	hash, length := v.content.BlockHash(block), v.content.BlockLength(block)
-	if sums := record.DecodeSums(v.sums, hash, length); sums != nil {
+	if sums := record.DecodeSums(v.sums, hash, length); sums != nil && length > pageSize { // One page is checked by its hash.
 		return sums
 	}
 	sums, cached := v.store.sums.Get(hash)

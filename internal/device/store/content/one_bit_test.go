@@ -1,7 +1,10 @@
 package content
 
 import (
+	"encoding/binary"
+	"errors"
 	"math/rand/v2"
+	"os"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -75,12 +78,28 @@ func TestFlippedBitsInAnEditAreMendedBeforeItIsApplied(t *testing.T) {
 }
 
 func TestTwoFlippedBitsInAFileOfOnePageAreMended(t *testing.T) {
+	for seed, size := range []int{2, 100, pageSize} {
+		r := newRig(t, 1)
+		want := r.data(size)
+		v := r.seal(r.create(want))
+		r.flipBits(Path(v.ID()), 0, size, 2, rand.New(rand.NewPCG(uint64(seed), 0)))
+		r.offline = true
+		r.requireReads(want, v)
+		require.NotEmpty(t, r.quarantined(), "the damage is kept, and reported")
+	}
+}
+
+func TestAFileOfOnePageIsCheckedByItsHashThoughItHasASum(t *testing.T) {
 	r := newRig(t, 1)
-	v := r.seal(r.create(r.data(100)))
-	r.flipBits(Path(v.ID()), 0, 100, 2, rand.New(rand.NewPCG(1, 0)))
+	withItsSum := func(data []byte) []byte { return binary.LittleEndian.AppendUint32(data, record.Sum(data)) } // All such have one sum.
+	v := r.seal(r.create(withItsSum(r.data(100))))
+	file, err := r.cfg.Disk.OpenFile(Path(v.ID()), os.O_WRONLY, 0)
+	require.NoError(t, err)
+	_, err = file.WriteAt(withItsSum(r.data(100)), 0)
+	require.NoError(t, errors.Join(err, file.Close()))
 	r.offline = true
-	_, err := v.Block(r.ctx, 0)
-	known.Fails(t, ErrUnavailable.Error(), err)
+	_, err = v.ReadAt(r.ctx, make([]byte, 104), 0)
+	require.ErrorIs(t, err, ErrUnavailable)
 }
 
 func TestThreeFlippedBitsInAPageAreMended(t *testing.T) {

@@ -162,6 +162,9 @@ func (v *Version) fetchAndMend(ctx context.Context, block int) ([]byte, error) {
 // unflip returns a block whose only damage is a flipped bit or two in some of its pages, or nil.
 func (v *Version) unflip(block int) []byte {
 	sums, length := v.blockSums(block), v.content.BlockLength(block)
+	if sums == nil {
+		sums = record.DecodeSums(v.sums, v.content.BlockHash(block), length)
+	}
 	if sums == nil && (length > pageSize || v.body.partial.Load()) {
 		return nil
 	}

@@ -169,7 +169,11 @@ func (d *Draft) seal(expected *wire.Content) (*Version, error) {
 	if expected != nil && !bytes.Equal(content.Hashes, expected.Hashes) {
 		return nil, ErrDamaged
 	}
-	return d.sealAs(content), nil
+	manifest := d.v.describe(content)
+	if 0 < content.Size && content.Size <= pageSize { // It may be the only copy, and its sum helps to mend it.
+		manifest.Record = d.v.recordOf(content)
+	}
+	return d.sealAs(manifest), nil
 }
 
 func (d *Draft) hashAll(mayStandIn bool) (*wire.Content, error) {
@@ -214,16 +218,21 @@ func eachBlock(ctx context.Context, count, workers int, do func(ctx context.Cont
 func (v *Version) describe(content *wire.Content) Manifest {
 	manifest := Manifest{Content: content, Body: v.body.id, Partial: v.state.Overlay && v.state.Base.Partial}
 	if carriesSums(int64(content.Size)) {
-		if sums := v.layeredSums(0); sums != nil {
-			manifest.Record = sums.Encode(content.BlockHash(0))
-		}
+		manifest.Record = v.recordOf(content)
 	}
 	return manifest
 }
 
-func (d *Draft) sealAs(content *wire.Content) *Version {
-	v, s := d.v, d.v.store
-	manifest, plain := v.describe(content), !d.scattered && !Unhashed(content)
+func (v *Version) recordOf(small *wire.Content) []byte {
+	if sums := v.layeredSums(0); sums != nil {
+		return sums.Encode(small.BlockHash(0))
+	}
+	return nil
+}
+
+func (d *Draft) sealAs(manifest Manifest) *Version {
+	v, s, content := d.v, d.v.store, manifest.Content
+	plain := !d.scattered && !Unhashed(content)
 	// A finished save must not wait for the disk, or the next one could overtake it.
 	s.journal.Insist(&record.Entry{Id: v.state.Id, Sealed: manifest.frozen(), Apply: plain, Settle: plain})
 	d.ended, d.hashes = true, nil

@@ -157,7 +157,7 @@ func (st *Stage) Finish(ctx context.Context, name Name, want *wire.Content, base
 	}
 	dl.v.mu.Lock()
 	defer dl.v.mu.Unlock()
-	return dl.sealAs(want), nil
+	return dl.sealAs(dl.v.describe(want)), nil
 }
 
 // Discard frees the stage. After a successful Finish it only stops lending its blocks.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -11,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"vouch/internal/device/sync/fetchaudit"
+	"vouch/internal/testbed/known"
 	"vouch/internal/wire"
 )
 
@@ -65,6 +67,26 @@ func TestEachDownloadIsAnnouncedOrToldWithinASecond(t *testing.T) {
 			_, has := heard.Load(seq + 1)
 			require.True(t, has, seq)
 		}
+	})
+}
+
+func TestADownloadJustBeforeACrashIsAudited(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var heard atomic.Bool
+		hear := func(context.Context, *wire.Downloads) error { heard.Store(true); return nil }
+		life, crash := context.WithCancel(t.Context())
+		log := fetchaudit.New(hear, hear)
+		go log.Run(life)
+		log.Fetched(7, revision(1))
+		time.Sleep(900 * time.Millisecond)
+		crash()
+		go fetchaudit.New(hear, hear).Run(t.Context())
+		time.Sleep(time.Hour)
+		var fault error
+		if !heard.Load() {
+			fault = errors.New("the servers never heard of it")
+		}
+		known.Fails(t, "never heard", fault)
 	})
 }
 

@@ -332,15 +332,14 @@ func (m Moves) IsCopy(k tree.Key, verb wire.Op_Verb) bool {
 	})
 }
 
-// Acknowledged runs as the servers take an op.
+// Acknowledged runs as the servers take an op. EndKept follows.
 func (m Moves) Acknowledged(o tree.Op) {
 	if o.Op.Verb != wire.Op_CREATE && o.Op.Verb != wire.Op_WRITE {
 		return
 	}
 	m.update(o.Key(), func(original tree.Key, r *record) bool {
-		if f := m.Core.State(original.Folder); r.KeptAs != (wire.ID{}) {
+		if f := m.Core.State(o.Folder); r.KeptAs != (wire.ID{}) {
 			f.kept = append(f.kept, original)
-			m.Core.WantReview()
 		}
 		isPlaceholder := o.Op.Content.GetSize() == 0 && r.Copied.Size > 0 && r.Link.ArrivedNs == 0 && !r.Link.IsResumed
 		if (o.Position > r.After || r.IsEnded) && !isPlaceholder {

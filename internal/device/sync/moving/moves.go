@@ -74,7 +74,7 @@ type Folder struct {
 	lastCopy     lastCopy
 	waiters      map[uint64][]tree.Key // The deletions that wait for each copy here.
 	parked       []tree.Key            // Those of them that may hold up their own folders.
-	kept         []tree.Key            // Originals that a restore had brought back, and whose copies have arrived after all.
+	kept         []tree.Key            // Originals that a restore had brought back, and whose copies have arrived here after all.
 	wasInDoubt   bool                  // When one of those was parked.
 	isBlocked    bool                  // One of its own is parked, and would stay so.
 }
@@ -296,8 +296,6 @@ func (m Moves) Review() {
 			f.isBlocked = false
 			m.Core.TakeBack(folder)
 		}
-		m.endKept(f.kept)
-		f.kept = nil
 	}
 }
 
@@ -316,8 +314,14 @@ func (m Moves) standing(e tree.File) wire.ID {
 	return wire.ID(sum[:wire.IDSize])
 }
 
-// endKept deletes those of some originals that nobody has touched since they came back, and the directories that went with them.
-func (m Moves) endKept(originals []tree.Key) {
+// EndKept runs in the transaction in which copies have arrived in a folder, so that no crash parts the two.
+// It deletes those of their originals that nobody has touched since they came back, and the directories that went with them.
+func (m Moves) EndKept(folder *tree.Folder) {
+	f := m.Core.State(folder)
+	originals := f.kept
+	if f.kept = nil; originals == nil {
+		return
+	}
 	above := map[tree.Key]int{} // By the length of its path.
 	for _, k := range originals {
 		r, _ := m.in(m.Idle, k)
