@@ -23,7 +23,8 @@ for name in sorted(glob.glob("in/*.csv")):
 	bed.Sync()
 	require.Len(t, contents(t, b), 40+39)
 	require.Zero(t, a.Status().Held)
-	require.Empty(t, markOn(b, "out/49.txt"))
+	require.Empty(t, markOn(b, "out/11.txt"))
+	require.Contains(t, markOn(b, "out/49.txt"), "could not read one of a series")
 
 	offline(a)
 	sh(t, a, `python3 -c '

@@ -127,7 +127,7 @@ func (c *Core) weighAgainstMoves(e *file, revision *wire.Revision) {
 	case revision.WroteContent() && revision.Kind == wire.Kind_FILE && !revision.Deleted && e.Alive():
 		c.overwrites[revision.Device] = revision
 	case revision.Deleted && !f.RolledBack && !race.IsRenamedOver(e.Remote, c.overwrites[revision.Device], revision):
-		if c.moveIfCarried(e, revision.First); f.Cursor == nil && e.isDir() && e.Alive() && c.isMoving(e, nil) && !c.listing.IsListed(e.key.shared()) {
+		if c.moveIfCarried(e, revision.First); f.Cursor == nil && e.isDir() && e.Alive() && c.isMoving(e, nil) && !c.listing.IsListed(e.shared()) {
 			c.notify(c.path(e), "it was deleted elsewhere before it was moved here, and what this device had never listed in it could not be brought back")
 		}
 	}
