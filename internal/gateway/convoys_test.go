@@ -28,3 +28,14 @@ func TestAChangeOfInterestWaitsForNoCommitOrPeer(t *testing.T) {
 		require.Nil(t, r.untold)
 	})
 }
+
+func TestDevicesCanBeSentAwayWhileOthersQueueToLeave(t *testing.T) {
+	r := roster{devices: map[string][]*device{}}
+	staying, leaving := &session{device: new(device)}, &session{device: new(device)}
+	r.all.Store(staying, nil)
+	r.all.Store(leaving, nil)
+	r.leave(leaving)
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	require.Equal(t, []*session{staying}, r.connections())
+}
