@@ -68,7 +68,7 @@ With those times the model drains 103 commits of 2,000 in 10 s.
 Gone with it are the probes of two run queues, the leader's report in each reply, the rule for stalls and the rule of two folders.
 On the fleet, shards were then no limit, and the drain ended at 135 s where it had at 167. That was one run on other machines, with eight cores for each metadata server and other changes too.
 
-**It has a price: two tests now miss their limits, and are marked.** Looser limits beside those keep it from growing. Where one shard is itself the limit, its queue is now half a second and every gateway's floor.
+**It had a price, until [the shard's own work came to steer the limit](offices-and-floods.md#a-full-shard-again).** Where one shard was itself the limit, its queue was half a second and every gateway's floor.
 
 | In the model | Before | After |
 |---|---|---|
@@ -128,7 +128,7 @@ Three more rounds of the first, third and fifth, on a busy machine, showed no or
 
 The first seconds of a flood carry about half as many commits as the last. In one profile the gateways were then 93% busy, with page faults 8% and handshakes 2.5%, and the rest much as later. So most of that is the mix of folders.
 
-**No tenfold workload has been played whole.** One needs over 22 GB for its devices' queued saves, about 45 GB of blocks, and ten minutes. A start on `tenfold-shards.toml` was ended when it had nearly filled a shared machine's memory.
+**No tenfold workload had been played whole,** as [some since have](offices-and-floods.md). One needs over 22 GB for its devices' queued saves, about 45 GB of blocks, and ten minutes. A start on `tenfold-shards.toml` was ended when it had nearly filled a shared machine's memory.
 With a burst of 7 s that workload had none late, and a p99 of 518 ms from the acknowledgment. So neither 90% of capacity nor 1 s for quiet folders is shown.
 
 ### The few that are late

@@ -114,7 +114,7 @@ The calls have new numbers, so a device of an earlier release finds no sources, 
 The port had [eased it](changed-tests-checked.md#weaker). It is as it was again: 2 ms between members, 12 to the servers, and 118 MB/s for a gigabit. The model's figures above are from the easier one.
 The limit for "a 32nd" went from 2.6 to 2.7 s with that rate. Whole blocks had 6.
 
-Three cases then miss the limits that whole blocks met, and are marked. All three fall back on trading, where questions and news probably take much of the time. Means of six seeds, in seconds, with the test's own seed in brackets:
+Three cases then missed the limits that whole blocks met. [The cause of two was found later](offices-and-floods.md#one-source-gave-five-copies), and was not the guess here. All three fall back on trading, where questions and news probably take much of the time. Means of six seeds, in seconds, with the test's own seed in brackets:
 
 | A take lasts, ms; takes at once; gifts at once; news every, ms | All return, for 4 | Slow, for 5 | Liars, for 3 | Packets that overflow at a 32nd with poor sources |
 |---|---|---|---|---|

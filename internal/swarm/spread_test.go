@@ -34,8 +34,8 @@ var spreads = []struct {
 	{"a 32nd with all three", scenario{shrunk: 32, liars: 0.05, leavers: 0.1, slow: 0.2}, 8 * time.Second, 1.5},
 }
 
-// In these, pieces are traded and not streamed, so each waits for questions and news.
-var missed = []string{"liars", "slow", "all return"}
+// On its seed, the first to bring blocks in is a liar, and those who fall behind never catch the streams.
+var missed = []string{"liars"}
 
 func (s scenario) of(members, blocks int) scenario {
 	if s.members, s.blocks, s.window = members, blocks/int(max(s.shrunk, 1)), 64; s.old {
@@ -62,6 +62,14 @@ func TestAFileEntersAnOfficeOnceAndSpreadsInTime(t *testing.T) {
 			known.Fails(t, "over its limit", late)
 		})
 	}
+}
+
+func TestASlowMemberThatBringsAFileInHoldsUpNobody(t *testing.T) {
+	var late error
+	if r := (scenario{slow: 0.2, seed: 3}).of(32, 32).run(); r.last > 7*time.Second {
+		late = fmt.Errorf("%v is over its limit", r.last)
+	}
+	known.Fails(t, "over its limit", late)
 }
 
 // BenchmarkAGibibyteToAnOffice gives the figures of journal/pieces-as-they-arrive.md.

@@ -13,6 +13,9 @@ const (
 	leastTakes, takesAtOnce = 2, 4
 	// A take is overdue, and its source lags, at lagging times the usual. Its pieces are then taken from another.
 	lagging, leastOverdue, firstOverdue = 3, 100 * time.Millisecond, time.Second
+	// A source whose gifts queue is asked for any of the first mixedBlocks. In order, all its takers would ask it for the same pieces.
+	// With fewer than leastMixed to choose from, that would only delay the first.
+	leastMixed, mixedBlocks = 5, 8
 	// A source is tried again once it has rested for so many times its last delay.
 	restFactor = 10
 	// One of fewSources is left for the servers if, for leastLate, its pieces take over slowPace and hopeless times theirs.
@@ -45,6 +48,8 @@ func (r *record) delayAt(now time.Time) time.Duration {
 }
 
 func (p *peer) busyness() int { return p.load + 2*p.takes }
+
+func (p *peer) crowded() bool { return !p.cache && p.load-p.takes >= DeviceGifts }
 
 func (l *link) useful(b *block) Pieces {
 	if l.failed {
@@ -80,19 +85,28 @@ func (m *Member) takeMore(now time.Time) {
 		k.from.delay = max(k.from.delay, age)
 		m.judge(now, k, age/time.Duration(k.Pieces.Count()+m.delivered-k.delivered))
 	}
-	for _, b := range m.wants {
-		for room > 0 && len(m.takes) < 2*takesAtOnce && !b.Alone && m.takeSome(now, b) {
+	mixes := len(m.wants) >= leastMixed
+	take := func(b *block, fromCrowded bool) {
+		for room > 0 && len(m.takes) < 2*takesAtOnce && !b.Alone && m.takeSome(now, b, fromCrowded) {
 			room--
 		}
-		if b.urgent() && b.offered[len(b.offered)-1]&b.offered[0]&b.lacking&^b.coming != 0 && len(m.takes) > 0 {
+	}
+	for _, b := range m.wants {
+		if take(b, b.urgent() || !mixes); b.urgent() && b.offered[len(b.offered)-1]&b.offered[0]&b.lacking&^b.coming != 0 && len(m.takes) > 0 {
 			return // Its file has yet to open, and needs all of the link.
+		}
+	}
+	if room > 0 && mixes {
+		first := int(m.Random.Uint64() % uint64(min(len(m.wants), mixedBlocks)))
+		for i := range m.wants {
+			take(m.wants[(first+i)%len(m.wants)], true)
 		}
 	}
 }
 
 // takeSome begins a take from the least busy source, if any has something to give. It prefers the pieces that no other has.
 // One that lags is asked only for those, and for one at a time.
-func (m *Member) takeSome(now time.Time, b *block) bool {
+func (m *Member) takeSome(now time.Time, b *block, fromCrowded bool) bool {
 	lags := func(l *link) bool { return l.delayAt(now) > max(lagging*m.times.median, leastOverdue) }
 	var once, twice, promptly Pieces
 	for _, l := range b.links {
@@ -121,6 +135,9 @@ func (m *Member) takeSome(now time.Time, b *block) bool {
 			}
 		}
 		if l.takes > 0 && !l.cache && len(b.links) > fewSources && (b.Fresh || l.load > l.takes) { // It has others to give to.
+			continue
+		}
+		if l.crowded() && !fromCrowded {
 			continue
 		}
 		if offered != 0 && (best == nil || cmp.Or(l.busyness()-best.busyness(), cmp.Compare(l.delayAt(now), best.delayAt(now))) < 0) {
