@@ -103,7 +103,7 @@ func examine(cmd *cobra.Command) []finding {
 	}
 	if status.MissesExits {
 		findings = append(findings, found("programs", warned, "the kernel does not tell this client how programs end, so a file that a quick pipeline shortens may be marked "+
-			"though all went well. Run `sudo systemctl start vouch-exits.socket`, and restart the client"))
+			"though all went well. Before Linux 6.6 it tells only root. On a later one, run `sudo systemctl start vouch-exits.socket`, and restart the client"))
 	}
 	for _, problem := range status.Problems {
 		findings = append(findings, found("files", warned, "%s: %s", problem.Path, problem.Message))

@@ -11,8 +11,8 @@ import (
 	"vouch/internal/device/vfs"
 )
 
-// Before Linux 6.15 a pidfd forgets how its process ended. From 6.6 the kernel's process
-// connector tells of each thread's exit, where the system lets a user listen, so the table listens to that instead.
+// Before Linux 6.15 a pidfd forgets how its process ended. The kernel's process connector tells
+// root of each thread's exit, and from 6.6 any user that the system allows, so the table listens to that instead.
 // On any kernel that is also the only news of a program that was never seen.
 // An exit that finds the socket full is lost, and the status stays unknown.
 
@@ -101,7 +101,8 @@ func openConnector(attachFilter func(socket int) error) (int, error) {
 		attachFilter(socket),
 		unix.SetsockoptInt(socket, unix.SOL_SOCKET, unix.SO_LOCK_FILTER, 1),
 		unix.Bind(socket, &unix.SockaddrNetlink{Groups: procConnector}),
-		subscribe(socket, exitEvent),
+		subscribe(socket), // Before 6.6 a request that names events is ignored.
+		subscribe(socket, exitEvent|forkEvent),
 	)
 	if err != nil {
 		_ = unix.Close(socket)
@@ -150,13 +151,13 @@ func (t *Table) gatherExits(pause time.Duration) {
 	}
 }
 
-func subscribe(socket int, events uint32) error {
-	request := struct {
-		Header            connectorHeader
-		Operation, Events uint32
-	}{connectorHeader{Index: procConnector, Value: procConnector, Length: 8}, listen, events | forkEvent}
-	request.Header.Netlink = unix.NlMsghdr{Len: uint32(binary.Size(request)), Type: unix.NLMSG_DONE}
-	message, _ := binary.Append(nil, binary.NativeEndian, request) // It only fails for a type of no fixed size.
+// subscribe asks for one set of events, or with none for all.
+func subscribe(socket int, events ...uint32) error {
+	request := append([]uint32{listen}, events...)
+	header := connectorHeader{Index: procConnector, Value: procConnector, Length: uint16(binary.Size(request))}
+	header.Netlink = unix.NlMsghdr{Len: uint32(binary.Size(header) + binary.Size(request)), Type: unix.NLMSG_DONE}
+	message, _ := binary.Append(nil, binary.NativeEndian, header) // It only fails for a type of no fixed size.
+	message, _ = binary.Append(message, binary.NativeEndian, request)
 	return unix.Sendto(socket, message, 0, &unix.SockaddrNetlink{})
 }
 
@@ -181,7 +182,7 @@ func (t *Table) hearExits() {
 			return
 		}
 		if !t.exits.works && !t.forgets {
-			_ = subscribe(t.exits.socket, onlyFailures) // Otherwise it hears more than it needs.
+			_ = subscribe(t.exits.socket, onlyFailures|forkEvent) // Otherwise it hears more than it needs.
 		}
 		t.exits.works = true
 		if word := func(at int) uint32 { return binary.NativeEndian.Uint32(buffer[at:]) }; word(kindAt) == forkEvent {
