@@ -77,3 +77,15 @@ In those two shapes only a death by a signal counts now.
 **Left, and [since fixed](seen-failures-were-excused.md).** An exception in those two shapes, which ends just as `ls absent` does. And `make | gzip >f` whose recipe is killed: a build's output counts as its log.
 
 **Test.** "killed before a script's pipeline", the two after it, and "a group counts what is absent" with its neighbours, in `TestOnlyWhatAProgramEndedOnPurposeSyncs`.
+
+## Gone before a subshell starts the writer
+
+**Found by** a model that followed the manual as a new user. **Open,** and as old as `290fff5c`: 8 of 8 files there and now, as root.
+
+**How it shows.** `dump | (sleep 0.1; cat >f)` publishes a killed `dump`'s half with no mark, if that has fitted in the pipe and gone before `cat` starts.
+
+**Cause.** The search for a living producer climbs to the ancestors that have the same pipe. The search among remembered failures looks only at the writer's own siblings, and the producer is its parent's.
+
+**Not tried.** Climbing there too. By reading, `find missing . | while read f; do convert "$f" …; done` would then count against every output, since each writer inherits that pipe.
+
+**Test.** `TestAProducerThatDiedBeforeItsSubshellStartedTheWriterLeavesNoUnmarkedFile`, marked.
