@@ -2,6 +2,7 @@ package link
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"sync"
 	"sync/atomic"
@@ -14,6 +15,7 @@ import (
 	"vouch/internal/identity"
 	"vouch/internal/rpc"
 	"vouch/internal/rpc/rpctest"
+	"vouch/internal/testbed/known"
 	"vouch/internal/wire"
 )
 
@@ -91,8 +93,49 @@ func TestAFarLinkHasTimeToOpenItsWindow(t *testing.T) {
 	require.Less(t, clogLimit(time.Minute), greetTimeout/2, "a full queue is no distance")
 }
 
+// slowRead is how long a slow gateway takes over a download.
+const slowRead = time.Minute
+
+// gatewayPace is when a gateway first greets, and how long a download then takes.
+type gatewayPace struct {
+	greetsAt time.Time
+	read     atomic.Int64
+}
+
+// startNarrowBetween connects a device whose link is narrow to the first of two gateways. download returns how long one took.
+func startNarrowBetween(t *testing.T, first, second *gatewayPace) (download func() time.Duration) {
+	trust := rpctest.NewTrust(t)
+	serve := func(g *gatewayPace) string {
+		var mux rpc.Mux
+		wire.GatewayHello.Handle(&mux, func(ctx context.Context, _ *rpc.Conn, _ *wire.HelloRequest) (*wire.Empty, error) {
+			clock.Sleep(ctx, time.Until(g.greetsAt))
+			return &wire.Empty{}, ctx.Err()
+		})
+		wire.GatewayGet.Handle(&mux, func(ctx context.Context, _ *rpc.Conn, _ *wire.GetBlockRequest) (*wire.Block, error) {
+			clock.Sleep(ctx, time.Duration(g.read.Load()))
+			return &wire.Block{}, ctx.Err()
+		})
+		listener := rpctest.Listen(t)
+		rpctest.Serve(t, listener, trust.Dialer(identity.Gateway, "g").Credentials, &mux)
+		return listener.Addr().String()
+	}
+	gateways := []string{serve(first), serve(second)}
+	c := New(Config{Gateways: gateways, Dialer: trust.Dialer(identity.Device, "d"), Logger: slog.New(slog.DiscardHandler)})
+	c.wayBack = gateways[0]
+	c.narrowness.noteSlow(false)
+	c.narrowness.on.Store(true)
+	var running sync.WaitGroup
+	running.Go(func() { c.Run(t.Context()) })
+	t.Cleanup(running.Wait)
+	return func() time.Duration {
+		began := time.Now()
+		_, err := c.Get(t.Context(), &wire.GetBlockRequest{}, 100)
+		require.NoError(t, err)
+		return time.Since(began)
+	}
+}
+
 func TestASlowGatewayIsLeftThoughTheOtherCouldNotBeHadAtFirst(t *testing.T) {
-	const slowRead = time.Minute
 	for name, c := range map[string]struct{ away, want time.Duration }{
 		"it answers":        {0, 3 * time.Second},
 		"it is late":        {4 * time.Second, 6 * time.Second},
@@ -101,35 +144,27 @@ func TestASlowGatewayIsLeftThoughTheOtherCouldNotBeHadAtFirst(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			rpctest.Simulate(t, func(t *testing.T) {
-				trust, began := rpctest.NewTrust(t), time.Now()
-				serve := func(greetsAt time.Time, read time.Duration) string {
-					var mux rpc.Mux
-					wire.GatewayHello.Handle(&mux, func(ctx context.Context, _ *rpc.Conn, _ *wire.HelloRequest) (*wire.Empty, error) {
-						clock.Sleep(ctx, time.Until(greetsAt))
-						return &wire.Empty{}, ctx.Err()
-					})
-					wire.GatewayGet.Handle(&mux, func(ctx context.Context, _ *rpc.Conn, _ *wire.GetBlockRequest) (*wire.Block, error) {
-						clock.Sleep(ctx, read)
-						return &wire.Block{}, ctx.Err()
-					})
-					listener := rpctest.Listen(t)
-					rpctest.Serve(t, listener, trust.Dialer(identity.Gateway, "g").Credentials, &mux)
-					return listener.Addr().String()
-				}
-				slow, sound := serve(began, slowRead), serve(began.Add(c.away), 0)
-				client := New(Config{Gateways: []string{slow, sound}, Dialer: trust.Dialer(identity.Device, "d"), Logger: slog.New(slog.DiscardHandler)})
-				client.wayBack = slow
-				client.narrowness.noteSlow(false)
-				client.narrowness.on.Store(true)
-				var running sync.WaitGroup
-				running.Go(func() { client.Run(t.Context()) })
-				t.Cleanup(running.Wait)
-
-				_, err := client.Get(t.Context(), &wire.GetBlockRequest{}, 100)
-				require.NoError(t, err)
-				require.GreaterOrEqual(t, time.Since(began), clogTime)
-				require.Less(t, time.Since(began), c.want)
+				slow, sound := new(gatewayPace), &gatewayPace{greetsAt: time.Now().Add(c.away)}
+				slow.read.Store(int64(slowRead))
+				took := startNarrowBetween(t, slow, sound)()
+				require.GreaterOrEqual(t, took, clogTime)
+				require.Less(t, took, c.want)
 			})
 		})
 	}
+}
+
+func TestASecondGatewayIsLeftIfItTurnsSlowBeforeTheLinkIsCleared(t *testing.T) {
+	rpctest.Simulate(t, func(t *testing.T) {
+		first, second := new(gatewayPace), new(gatewayPace)
+		first.read.Store(int64(slowRead))
+		download := startNarrowBetween(t, first, second)
+		require.Less(t, download(), slowRead)
+		second.read.Store(first.read.Swap(0))
+		var fault error
+		if download() >= slowRead {
+			fault = errors.New("the device stays")
+		}
+		known.Fails(t, "stays", fault)
+	})
 }

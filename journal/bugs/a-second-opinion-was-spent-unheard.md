@@ -11,3 +11,13 @@
 |---|---|---|
 | The script as it is, 20 runs at a load of 20 to 300 | 2.2 to 3.3 | |
 | Forced, three runs each, side by side | 28.9, 29.3, 29.6 | 4.6, 5.2, 4.6 |
+
+## Still open
+
+The link is cleared by a download of 512 KiB within 250 ms, or by a minute with no slow one. If the second gateway turns slow before that, the device takes two slow gateways for its own link, and stays.
+The script's variant for that passed in two runs, since its save cleared the link. `TestASecondGatewayIsLeftIfItTurnsSlowBeforeTheLinkIsCleared` is marked for one that does not.
+
+| Weighed | Why not |
+|---|---|
+| An opinion lasts a minute | A device on a thin link would change gateways every minute, and drop what was on its way |
+| Any fairly quick download reopens the question | In an overload, where quick and slow ones alternate, a crowd would move more often. That needs a fleet to judge |
