@@ -158,7 +158,7 @@ func (c *Core) sendMoved(e *file, move *op) {
 	switch {
 	case !e.exists() || e.Alive() || e.isDir() || move.Position <= e.folder.lostUpTo || e.Unsent != nil ||
 		slices.ContainsFunc(c.queued[e.key], func(o *op) bool { return o.Op.Verb == wire.Op_WRITE }):
-	case e.Saved == nil || e.Saved.Partial && uint64(c.store.BytesOnDisk(e.Saved.Body)) < e.Saved.Content.GetSize(): // Reads may have fetched it all.
+	case e.Saved == nil || e.Saved.Partial && c.store.BytesOnDisk(e.Saved.Body) == 0: // Reads may have fetched it all. If not, its upload sets it aside.
 		c.notify(c.pathAt(move.folder, move.Op.Place), "it was deleted elsewhere before it was moved here, and could not be brought back")
 	default:
 		e.Unsent = &entry.Unsent{Op: c.newOpID(), Blocks: entry.ChangedBlocks(nil, e.Saved.Content)}

@@ -4,6 +4,7 @@ import (
 	"os"
 	"path"
 	"slices"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -118,6 +119,26 @@ func TestAMoveKeepsWhatWasReadOfAForgottenTreeAndTellsOfTheRest(t *testing.T) {
 			require.NotContains(t, b.told(), "kept/7/7")
 		})
 	}
+}
+
+func TestAMoveSetsAsideAForgottenFileThatWasReadInPart(t *testing.T) {
+	inBubble(t, func(t *testing.T, s *servers) {
+		a, b := s.join("a"), s.join("b")
+		a.write("f", strings.Repeat("a", wire.BlockSize)+strings.Repeat("b", 3*wire.BlockSize)+"end")
+		settle(a, b)
+		b.keepOnDemand("f")
+		b.open("f", os.O_RDONLY).glance().close()
+		b.disconnect()
+		b.play("mv f g;s")
+		a.play("rm f;s")
+		s.dropHistory()
+		s.ageHistory()
+		b.connect()
+		time.Sleep(10 * time.Minute)
+		require.Empty(t, requireSame(b, a))
+		require.Contains(t, b.told(), "g")
+		require.Len(t, b.items(), 1)
+	})
 }
 
 func TestADeletionSparesWhatItsTwinHasMovedThoughItFollowsAMoveOfItsOwn(t *testing.T) {
