@@ -21,15 +21,14 @@ def main() -> None:
         print(" !", line[:220])
     if r.get("sites"):
         print(" large", [(round(f["last_ms"]), round(f.get("last_sound_ms", 0))) for f in r.get("large_files") or []],
-              "MB in", [s["bytes_in"] >> 20 for s in r["sites"]])
+              "MB in", [s["bytes_in"] >> 20 for s in r["sites"]], "dropped", sum(s["dropped_packets"] for s in r["sites"]))
         print(" sizes", [(g["name"], times(g)) for g in r["small_files_by_folder_size"]])
-    print(" p99", [(p["name"][:12], round(p["p99"])) for p in r.get("small_files_by_phase") or []])
+    print(" p99", [(p["name"][:7], round(p["p99"])) for p in (r.get("small_files_by_phase") or [])[2:5]])
     for e in r["events"] or []:
         if e["name"].startswith("burst"):
             print(" quiet", times(e["small_saves_in_quiet_folders_ms"]), "commits/s", round(e["commits_per_s"]))
             line = r["timeline"]
-            print(" by 20 s", [sum(m["committed"] for m in line[i:i + 20]) // 20 for i in range(5, len(line), 20)])
-    print(" machine", [(round(m["busy"], 2), round(m["most_stolen"], 2)) for m in r.get("machines") or [] if "most_stolen" in m])
+            print(" by 10 s", [sum(m["committed"] for m in line[i:i + 10]) // 10 for i in range(5, len(line) - 9, 10)])
 
 
 main()
