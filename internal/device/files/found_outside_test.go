@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"vouch/internal/device/rules/finished"
 	"vouch/internal/testbed/known"
 	"vouch/internal/wire"
 )
@@ -47,5 +48,65 @@ func TestALostStoreQuarantinesNoRevisionInADirectoryThatWasOnItsWay(t *testing.T
 			fault = errors.New("a healthy revision is in quarantine")
 		}
 		known.Fails(t, "in quarantine", fault)
+	})
+}
+
+func TestABackupFromBeforeAnEmptyDiskTakesNoSyncedWork(t *testing.T) {
+	inBubble(t, func(t *testing.T, s *servers) {
+		m := s.join("a")
+		for i := range 50 {
+			m.write("doc", fmt.Sprint(i))
+			m.wait()
+		}
+		m.kill()
+		index, err := m.disk.Snapshot("index")
+		require.NoError(t, err)
+		drafts, err := m.disk.Snapshot("drafts")
+		require.NoError(t, err)
+		for _, part := range []string{"files", "store", "index", "drafts"} {
+			require.NoError(t, m.disk.Destroy(part))
+		}
+		m.comeBack()
+		time.Sleep(time.Minute)
+		m.open("draft", overwrite).write("synced work").sync()
+		m.kill()
+		require.NoError(t, errors.Join(m.disk.Restore(index), m.disk.Restore(drafts)))
+		m.comeBack()
+		time.Sleep(time.Minute)
+		require.EqualValues(t, 1, m.Status().Quarantined)
+	})
+}
+
+func TestThisDevicesLateMarkOnAColleaguesSaveDoesNotMakeItThisDevicesOwn(t *testing.T) {
+	inBubble(t, func(t *testing.T, s *servers) {
+		a, b, editor := s.join("a"), s.join("b"), newEditor()
+		b.write("doc", "first")
+		settle(b, a)
+		a.read("doc")
+		writer := a.program()
+		writer.read("doc")
+		writer.write("doc", "half")
+		time.Sleep(20 * time.Second)
+		settle(a, b)
+		backup, err := a.disk.Snapshot("index")
+		require.NoError(t, err)
+		a.disconnect()
+		a.write("doc", "unsent")
+		a.as(editor).read("doc")
+		time.Sleep(3 * time.Second)
+		b.read("doc")
+		b.write("doc", "the colleague's")
+		b.wait()
+		fates.Store(writer.process, finished.ExitedWith(1))
+		a.kill()
+		require.NoError(t, a.disk.Restore(backup))
+		mark := &wire.Op{
+			Id: []byte("0123456789abcdef"), Verb: wire.Op_SET_ATTRIBUTES, Parent: make([]byte, wire.IDSize), Kind: wire.Kind_FILE, File: 1234567,
+			Place: &wire.Place{Directory: wire.RootDirectory, Name: []byte("mark")}, Doubt: &wire.Doubt{Reason: "it failed", Save: s.revisions()[1].Id},
+		}
+		s.commit(a.name, &wire.CommitRequest{Folder: folderID, Ops: []*wire.Op{mark}})
+		a.comeBack()
+		a.as(editor).replace("doc", "the editor's")
+		require.Equal(t, []string{"the colleague's", "the editor's"}, contents(requireSame(a, b)), s.story())
 	})
 }

@@ -24,7 +24,8 @@ func (j *Judge) Arriving(e tree.File, stored *entry.Stored) Origin {
 	if e.Kind != wire.Kind_FILE {
 		return o
 	}
-	j.seen.ShowRevision(e.ID, entry.SumOf(stored.Content), e.Remote.GetDevice() == j.cfg.Device)
+	// This device's mark, move or touch may carry a colleague's content.
+	j.seen.ShowRevision(e.ID, entry.SumOf(stored.Content), e.Remote.GetDevice() == j.cfg.Device && e.Remote.WroteContent())
 	v := j.seen.Arriving(e.ID, entry.SumOf(stored.Content))
 	if v.Theirs == v.Content {
 		v.Theirs = sumOfRemote(e, v.Content)

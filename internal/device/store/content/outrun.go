@@ -16,7 +16,7 @@ import (
 func (r *recovery) readJournal() ([]*record.Replayed, uint64, error) {
 	replayed, lastOrder, whole, err := record.Read(r.cfg.Disk, journalName)
 	behind := lastOrder < r.cfg.Reached
-	if err != nil || whole && !behind {
+	if err != nil || whole && !behind && !r.cfg.IsOfOtherBodies {
 		return replayed, lastOrder, err
 	}
 	if store, err := sectors.Lstat(r.cfg.Disk, bodiesDir); store == nil {

@@ -68,6 +68,8 @@ type Config struct {
 	// If it is behind Reached, any body may have changed without its knowing.
 	// Until what it returns has succeeded, the journal stays as it is.
 	Harmed func(behind bool) (note func() error)
+	// IsOfOtherBodies says that the journal may be from before the bodies were all lost, so that Reached cannot place it. That counts as harm.
+	IsOfOtherBodies bool
 	// IndexIsBehind lets Open then rename such bodies, since the caller is wrong about them too.
 	IndexIsBehind bool
 }

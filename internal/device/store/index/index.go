@@ -58,6 +58,7 @@ const (
 type Index struct {
 	disk     disk.FS
 	preceded bool
+	stale    uint64 // The lineage of what Open found, if that was stale.
 	run      uint64
 
 	guard    sync.Locker
@@ -137,7 +138,7 @@ func Open(fsys disk.FS, guard sync.Locker, id uint64, told ...Testimony) (*Index
 	x.table, x.stamp = best.table, best.stamp
 	x.stamp.run = x.table.lastRun()
 	if !isCurrent {
-		x.stamp.lineage = id
+		x.stale, x.stamp.lineage = x.stamp.lineage, id
 		return x, Stale, nil
 	}
 	if appendable && best.whole && !best.isOld {

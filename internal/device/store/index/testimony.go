@@ -21,7 +21,17 @@ func (x *Index) testimonyOf(position uint64) Testimony {
 
 // isAheadOf says nothing of another lineage, since the caller's copy may be the older.
 func (t Testimony) isAheadOf(at stamp) bool {
-	frame, _ := base64.RawURLEncoding.DecodeString(string(t))
-	told := readStamp(framesIn(frame))
+	told := t.stamp()
 	return told != nil && told.lineage == at.lineage && told.position > at.position
+}
+
+// WasStrangerTo reports whether Open found a stale index, and that of another lineage than t's.
+func (x *Index) WasStrangerTo(t Testimony) bool {
+	told := t.stamp()
+	return x.stale != 0 && told != nil && told.lineage != x.stale
+}
+
+func (t Testimony) stamp() *stamp {
+	frame, _ := base64.RawURLEncoding.DecodeString(string(t))
+	return readStamp(framesIn(frame))
 }
