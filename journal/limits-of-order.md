@@ -39,7 +39,8 @@ The kernel hears of an update before it is shown, but only once no call has that
 | The client sees | Its notice has waited 250 ms | The same |
 | Wanted | Wait, so that no marker passes a cached name | Go on, or the device hangs |
 
-That is a limit. The changes that follow a reconnection or a mended disk are announced beforehand too.
+That is a limit for sizes, absences and listings. An open always reaches the client, so while a warning is overdue [a replaced file is looked up again](last-check.md#found-before-the-freeze).
+The changes that follow a reconnection or a mended disk are announced beforehand too.
 For a whole list of files, warning page by page would not do: lookups wait for the last page with their directories locked, so each warning would run out its 250 ms.
 So everything that the kernel knows of the folder is dropped before the first page, and the 250 ms count from the last notice that got through.
 `TestTheKernelIsWarnedOfWhatShowsAfterAnInterruption` checks the order of warnings and changes. The race itself was not reproduced on a real mount.

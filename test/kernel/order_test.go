@@ -3,12 +3,17 @@
 package kernel
 
 import (
+	"errors"
 	"fmt"
+	"io"
 	"os"
+	"os/exec"
 	"slices"
 	"strings"
 	"sync"
+	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -77,4 +82,46 @@ func TestNothingThatTheKernelCachedOutlastsALaterMarker(t *testing.T) {
 		watchers.Wait()
 	}
 	require.Empty(t, stale)
+}
+
+// listInto lists a directory, once told to, into a page of a file. The kernel keeps the directory locked until it has that page.
+const listInto = `
+import ctypes, mmap, os, sys
+directory, page = os.open(sys.argv[1], os.O_RDONLY), mmap.mmap(os.open(sys.argv[2], os.O_RDONLY), 4096, mmap.MAP_PRIVATE)
+print(flush=True)
+input()
+ctypes.CDLL(None).getdents64(directory, (ctypes.c_char * 4096).from_buffer(page), 4096)
+`
+
+// The kernel cannot be told of a new revision while a call has its directory locked, and the update does not wait for long.
+func TestAFileInALockedDirectoryOpensAsNewAsItsMarker(t *testing.T) {
+	t.Parallel()
+	bed := testbed.Start(t, 3)
+	writer, reader, stalled := bed.Device(1), bed.Device(2), bed.Device(3)
+	require.NoError(t, os.Mkdir(writer.Path("d"), 0o755))
+	writer.Write("d/frame", "old")
+	writer.Write("page", strings.Repeat("x", 4096))
+	bed.Sync()
+
+	lister := exec.CommandContext(t.Context(), "python3", "-c", listInto, reader.Path("d"), stalled.Path("page"))
+	told, inErr := lister.StdinPipe()
+	says, outErr := lister.StdoutPipe()
+	require.NoError(t, errors.Join(inErr, outErr, lister.Start()))
+	_, err := says.Read(make([]byte, 1))
+	require.NoError(t, err)
+	bed.Signal(stalled.Name, syscall.SIGSTOP)
+	resume := func() { bed.Signal(stalled.Name, syscall.SIGCONT) }
+	defer resume()
+	require.Equal(t, "old", reader.Read("d/frame"))
+	_, err = io.WriteString(told, "\n")
+	require.NoError(t, err)
+	time.Sleep(100 * time.Millisecond)
+
+	writer.Write("d/frame", "new")
+	writer.Write("DONE", "ok")
+	require.Eventually(t, func() bool { _, err := os.Stat(reader.Path("DONE")); return err == nil }, 2*time.Minute, time.Millisecond)
+	defer time.AfterFunc(time.Second, resume).Stop() // A right answer may have to wait for the lock.
+	require.Equal(t, "new", reader.Read("d/frame"))
+	resume()
+	require.NoError(t, lister.Wait())
 }

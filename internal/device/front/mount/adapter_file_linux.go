@@ -79,9 +79,21 @@ func (a *adapter) noteShown(node vfs.Node) {
 	}
 }
 
+// mayBePassed reports a node that has lost its name, which the kernel may still have though a later marker shows.
+func (a *adapter) mayBePassed(node vfs.Node) bool {
+	if a.notices.unheard.Load() == 0 {
+		return false
+	}
+	attr, err := a.core.GetAttr(node)
+	return err == nil && attr.Links == 0
+}
+
 func (a *adapter) Open(_ <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut) fuse.Status {
-	if node, _ := a.retrying.Load(in.Pid); node == in.NodeId {
+	if node, isRetry := a.retrying.Load(in.Pid); node == in.NodeId {
 		a.core.AllowReopening(nodeOf(in.NodeId))
+	} else if !isRetry && a.mayBePassed(nodeOf(in.NodeId)) {
+		a.retrying.Store(in.Pid, in.NodeId)
+		return status(unix.ESTALE) // The kernel looks the name up again.
 	}
 	opener := a.processes.Owner(in.Pid)
 	if in.Flags&unix.O_ACCMODE != unix.O_RDONLY {

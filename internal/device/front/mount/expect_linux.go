@@ -16,6 +16,7 @@ type expectations struct {
 	loop     *loop // Nil while no notices can be sent.
 	expected map[vfs.Node]int
 	overdue  map[vfs.Node]int // Warnings that are still waiting for its lock. No update waits for another about it meanwhile.
+	unheard  atomic.Int32     // Updates that showed before the kernel had heard of them, until it has heard of all since too.
 }
 
 // Expect implements vfs.Kernel.
@@ -46,9 +47,11 @@ func (v *invalidator) Expect(changes []vfs.Cached) (done func()) {
 	case <-patience.C:
 		locked := vfs.Node(latest.Load())
 		v.countOverdue(locked, 1)
+		v.unheard.Add(1)
 		go func() {
 			<-sent
 			v.countOverdue(locked, -1)
+			v.afterNotices(func() { v.unheard.Add(-1) })
 		}()
 	}
 	return func() {
