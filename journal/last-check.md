@@ -4,10 +4,15 @@ A model that wrote none of the product listed what the brief and the manual prom
 
 ## Found before the freeze
 
-These were the first fresh seeds on the rewritten code, at `3a78f247` unless said otherwise. [Each run is listed](fresh-seeds.md#before-the-last-freeze).
+These were the first fresh seeds on the rewritten code. [Each run is listed](fresh-seeds.md#before-the-last-freeze).
 
 | Seeds | Showed | Cause | Now |
 |---|---|---|---|
+| 21012 | **A colleague's save was overwritten with no conflict copy** | The product. A device came back with an old index, and sent a late mark, which landed on that save. The newest revision was then this device's, so its editor, which knew a lost save, was taken to have missed nothing | Fixed: only a revision that wrote its content counts. `TestThisDevicesLateMarkOnAColleaguesSaveDoesNotMakeItThisDevicesOwn` |
+| 21013 | **A killed writer's fsynced bytes were neither kept nor quarantined** | The product. The disk had been emptied, and then an index and `drafts` from before that were put back. That journal had counted further than the new one, so it did not seem behind, and what it did not name was swept up | Fixed: a stale index of another lineage than the stored files' casts doubt on the journal too. `TestABackupFromBeforeAnEmptyDiskTakesNoSyncedWork` |
+| 21015 | **A new marker, and then the frame from before it** | The product, as in seed 9815. With its directory locked for 250 ms, the kernel kept the frame's name, and a replaced file stays openable for a second. The record does not show the lock, but a test that holds one failed 5 times in 5 | Fixed: such an open gets `ESTALE`, which the kernel answers by a lookup. `TestAFileInALockedDirectoryOpensAsNewAsItsMarker` |
+| 21013 | An open gave `EIO`, 30 s after a start with an old index | The product. The rebuild took that long under faults, at a load of 450, and calls wait no longer | [Known](../docs/known-issues.md#stalls-errors-and-lateness), as lateness behind a lost index |
+| 21012 | Saves were marked, on top of a colleague's whose editor had ended during a crash | The checker. The manual says so, and the rule's own premise is that the client ran | Programs record their ends. Only an unsynced save's, within a crash or 3 s before it, is excused |
 | 21005 to 21010 | A download of 48 MiB that a crash cut came again whole | The product. A file that is fetched while its author uploads it has no name until its download takes it over, and only named ones are kept. It wastes a transfer, and loses nothing | Open, with a marked test. The story now pauses its device during the upload, so it judges only a download that began after the commit |
 | 21004 | A healthy revision was quarantined from `moving/` | The product. A crash left a directory of plain copies between its two renames. `store` was then lost, so its links passed for strays | Open, with a marked test |
 | 21001 to 21003 | Healthy files were marked, as following their job's held save | The workload. The agent is the parent of every killed writer, and moved files itself. The manual marks what such a job renames | A program of its own moves them. The rule is as it was |

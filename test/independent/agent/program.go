@@ -35,6 +35,7 @@ func Program(recordFile, node string) error {
 	for {
 		var job Job
 		if err := jobs.Decode(&job); errors.Is(err, io.EOF) {
+			rec.Finish(record.Event{Start: time.Now(), Exit: &record.Exit{Program: app.id}}, nil)
 			return nil
 		} else if err != nil {
 			return err

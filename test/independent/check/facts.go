@@ -61,18 +61,19 @@ func (e *event) zone() string { return cmp.Or(e.Fault.Zone, e.Node) }
 type facts struct {
 	saves, reads, faults, finals []*event
 	claims                       []*event
-	office                       *event              // its final state
-	commands                     map[string][]*event // by name
-	waits                        map[string][]*event // the successful ones, by device
-	faultsOf                     map[string][]*event // by node
-	family                       map[string][]*event // saves, by family
+	exits                        map[uint64]time.Time // by program
+	office                       *event               // its final state
+	commands                     map[string][]*event  // by name
+	waits                        map[string][]*event  // the successful ones, by device
+	faultsOf                     map[string][]*event  // by node
+	family                       map[string][]*event  // saves, by family
 	author                       map[content.Shape]*event
 }
 
 func (c *checker) gather(events []record.Event) {
 	c.facts = facts{
 		commands: map[string][]*event{}, waits: map[string][]*event{}, faultsOf: map[string][]*event{},
-		family: map[string][]*event{}, author: map[content.Shape]*event{},
+		family: map[string][]*event{}, author: map[content.Shape]*event{}, exits: map[uint64]time.Time{},
 	}
 	for _, recorded := range events {
 		e := &event{recorded}
@@ -87,6 +88,8 @@ func (c *checker) gather(events []record.Event) {
 			c.Happened["reads"]++
 		case e.Fault != nil:
 			c.addFault(e)
+		case e.Exit != nil:
+			c.exits[e.Exit.Program] = e.Start
 		case e.Claim != nil:
 			c.claims = append(c.claims, e)
 		case e.Final != nil && e.Node == record.Office:

@@ -59,6 +59,17 @@ func (s *story) mark(node string, shape content.Shape) {
 	s.doubts = map[string]string{"r4": "it may be unfinished"}
 }
 
+// markUnseen has a save vouched for, its client killed at second 70, and its program end at another.
+func (s *story) markUnseen(exit float64, isSynced bool) {
+	e := s.save("dev1", 50, 5, second, later)
+	e.Save.Program, e.Save.Fsync = 1, isSynced
+	s.wait("dev1", 51)
+	s.fault("dev1", 70, record.Kill)
+	s.add("dev1", exit, record.Event{Exit: &record.Exit{Program: 1}})
+	s.revise("r4", "r2", name, later)
+	s.doubts = map[string]string{"r4": "Vouch could not learn how the program writing it ended"}
+}
+
 // markOnTop has dev2's save marked, over one by dev1. Program 2 on dev1 then fails.
 func (s *story) markOnTop(program uint64, reason string) {
 	s.save("dev1", 50, 5, second, later).Save.Program = program
@@ -120,6 +131,10 @@ func TestTheRulesOfLongRuns(t *testing.T) {
 		{"it is marked in a failed colleague's place", "", func(s *story) { s.markOnTop(2, "on top of a save by dev1") }},
 		{"that colleague's program never failed", Unmarked, func(s *story) { s.markOnTop(3, "on top of a save by dev1") }},
 		{"the mark has another reason", Unmarked, func(s *story) { s.markOnTop(2, "it replaced a save by dev1") }},
+		{"its program ended while no client ran", "", func(s *story) { s.markUnseen(70, false) }},
+		{"but the save was synced", Unmarked, func(s *story) { s.markUnseen(70, true) }},
+		{"its program ended well before the crash", Unmarked, func(s *story) { s.markUnseen(60, false) }},
+		{"its program outlived the crash", Unmarked, func(s *story) { s.markUnseen(75, false) }},
 		{"its program failed next", "", func(s *story) {
 			s.save("dev1", 50, 5, second, later).Save.Program = 1
 			e := s.save("dev1", 51, 6, later, marker)

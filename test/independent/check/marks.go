@@ -31,20 +31,26 @@ func (c *checker) checkMarks() {
 		}
 		if r.parent == nil || r.parent.shape == r.shape || r.parent.shape == save.Save.Base {
 			reason := doubts[r.Revision.Revision]
-			c.demand(Unmarked, reason == "" || c.markedInstead(r, reason, failed), "%v became %v, marked because %s", save, r, reason)
+			c.demand(Unmarked, reason == "" || c.endedUnseen(save, reason) || c.markedInstead(r, reason, failed), "%v became %v, marked because %s", save, r, reason)
 		}
 	}
 }
 
-// markedInstead reports whether r's mark names a colleague whose save lies beneath it, and whose program failed.
+// markedInstead reports whether r's mark names a colleague whose save lies beneath it, and whose program failed or ended unseen.
 // docs/attention.md has a late mark go to the save that is on top by then.
 func (c *checker) markedInstead(r *revision, reason string, failed map[uint64]bool) bool {
 	for beneath := r.parent; beneath != nil; beneath = beneath.parent {
 		if save := c.author[beneath.shape]; save != nil && save.Node != c.author[r.shape].Node && strings.Contains(reason, save.Node) {
-			return failed[save.Save.Program] && strings.Contains(reason, "on top of")
+			return (failed[save.Save.Program] || c.endedUnseen(save, reason)) && strings.Contains(reason, "on top of")
 		}
 	}
 	return false
+}
+
+// endedUnseen reports whether a mark is for an unsynced save's program, which ended while no client ran or could yet store that.
+func (f *facts) endedUnseen(save *event, reason string) bool {
+	exit, hasEnded := f.exits[save.Save.Program]
+	return hasEnded && !save.Save.Fsync && strings.Contains(reason, "could not learn how the program") && f.struck(save.Node, crashes, exit, exit.Add(syncing))
 }
 
 // followsHeld reports whether a save is shorter than the last good file, and the next on its device after an

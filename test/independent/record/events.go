@@ -27,6 +27,7 @@ type Event struct {
 	Command *Command `json:",omitempty"`
 	Claim   *Claim   `json:",omitempty"`
 	Final   *Final   `json:",omitempty"`
+	Exit    *Exit    `json:",omitempty"`
 }
 
 // Pattern is a way to change a file.
@@ -73,6 +74,9 @@ type Read struct {
 	Draft   bool   `json:",omitempty"` // an unfinished save may be held here
 	Program uint64 `json:",omitempty"` // if it reads in order to save
 }
+
+// Exit is a program's normal end.
+type Exit struct{ Program uint64 }
 
 // FaultKind is what was done to a node, or befell it.
 type FaultKind string
