@@ -82,6 +82,7 @@ The share's stories ran in all. [Each failure is traced](last-check.md#found-bef
 | 21001 to 21004 | `3a78f247` | 25 to 230 | All failed: needless marks in each, and a share's deletion in 21002, `EIO` in 21003, and a needless quarantine in 21004 |
 | 21005 (`-vault`), 21006, 21007 (`-for 4m -pace 600ms -vast`), 21008, and 21009 and 21010 (`-for 61s -often power-cut`) | The same, with the new stories. 21009's printed its suspicions | 195 to 665 | All failed, on a download that did not resume. 21009 had a needless mark. 21005 and 21007 outlasted their devices' patience, so only their stories were judged, and 21005 was stopped |
 | 21011 (`-vault`), 21012 (`-for 7m -pace 1s -vast`), 21013 to 21015 | `adc948d8` | 185 to 430 | 21011 and 21014 passed. 21012: an overwrite, and marks. 21013: a lost draft, and `EIO`. 21015: a marker before its frame |
+| 21016 (`-often old-index,empty-disk`), 21017, 21018 (`-often old-index,no-index,lost-part`), 21019 | That, with the three fixes | 100 to 410 | 3 passed. 21018: a healthy revision was quarantined after lost `drafts` and an old index, which fits [an open fault](bugs/left-by-the-last-seeds.md) |
 
 ## The campaign
 

@@ -22,5 +22,7 @@ These were the first fresh seeds on the rewritten code. [Each run is listed](fre
 | 21005 | `fsck` cannot check cold blocks in a rehearsal | A limit: a rehearsal has no keeper | The manual says what to run, and the story does |
 | 21007 | A folder of 201,000 files was evicted as it was joined, and its names came all the same | The story. Those listings had been asked for already | The device has its budget before it joins |
 
+A second model read the changes to the checker and its workload.
+
 **A wrong guess:** that the marks after power cuts came of this round's fewer fsyncs. A build that printed each stored suspicion at the start showed one editor's, shared among twenty files.
 That is worth knowing on a farm: a dispatcher that reads a running editor's unsynced, shorter save and pipes into its jobs has their last minute's outputs marked after a power cut.
