@@ -369,6 +369,20 @@ Equal bytes cannot say whether they came from the good file or from its cut-off 
 Such a save is marked, and not passed: a stump can equal a good file by chance, as a header equals a template. What the held file's own readers copy is still held.
 If another file of that size is read between the original's reading and the copy's close, or the original lies outside the mount, the copy is held as before.
 
+### The last seeds
+
+| First seed | Build | Faults | Poisoned | Lost | Devices with needless conflict copies | Healthy saves quarantined |
+|---|---|---|---|---|---|---|
+| 57,000,001 | `67a418b7` | 30,891 | 0 | 0 | 3 | 1 |
+| 57,100,001 | The same | 30,964 | 0 | 0 | 4 | 1 |
+
+| Seeds, and in how many replays of four | By their stories |
+|---|---|
+| 57000729 (4), 57100111 (2), 57100908 (2), 57101103 (4) | A job worked for the last reader, who had read a save on its way into a conflict copy. That is the marked fault above, and the commonest that is left |
+| 57000386 (0), 57100949 (4) | The index went back, and then the whole state did or was lost. A current editor's next save but one became a conflict copy. Not traced further. Marked |
+| 57001047 (0) | The checker's mistake. An edit left only under its temporary name, and a later one that had rightly lost a race carried its mark |
+| 57100555 (0), 57001275 (0) | A nameless item, and a healthy copy, in quarantine after an index was put back or lost. The known issues have both |
+
 ## Limits
 
 It has one sick device, and servers that never fail. The colleague races only in the rounds with editors, where the disk neither rots nor fails,

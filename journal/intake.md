@@ -58,7 +58,7 @@ A model that had written none of it tried to break it, as root and as an ordinar
 | A colleague removes the directory | It was never still empty, so this showed nothing |
 
 Seven programs also made some 8,500 files with 44 kinds of odd call among them: reads, links, renames, mappings, locks, forks, threads, and names that are long, not UTF-8 or alike but for case.
-Every answer and both trees equalled a plain disk's. A small one stays, as `TestRunsWithOddCallsGoAsOnADiskWhileAColleagueWrites`. Not tried there: a full disk, a lost right, and a real power cut.
+Every answer and both trees equalled a plain disk's. A small one stays, as `TestRunsWithOddCallsGoAsOnADiskWhileAColleagueWrites`. [A second model](storms.md) tried full disks, lost rights and power cuts.
 
 ## Wrong guesses
 

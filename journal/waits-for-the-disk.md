@@ -78,6 +78,7 @@ The lone save's program calls no fsync, so it gained nothing that shows, and mis
 ## Safety
 
 The campaign found no violation in 8,056 faults from seed 52000000 with *Fsyncs*, nor in 6,157 from 52100000 with every change.
+[Power cuts of real images](storms.md) lost nothing either, and showed that the witness mended rot less often than it could.
 
 ## Left
 

@@ -2,7 +2,6 @@ package campaign
 
 import (
 	"errors"
-	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -20,10 +19,20 @@ func TestAnOldIndexAndJournalRaiseNoFalseAlarm(t *testing.T) {
 }
 
 func TestAJobMakesNoConflictCopyAfterAReaderOfAStaleSave(t *testing.T) {
+	markFalseConflicts(t, 55001159, 55001337, 56000047, 57000729)
+}
+
+func TestACurrentEditorMakesNoConflictCopyAfterItsStateIsLostTwice(t *testing.T) {
+	markFalseConflicts(t, 57100949)
+}
+
+func markFalseConflicts(t *testing.T, seeds ...uint64) {
 	var fault error
-	for _, violation := range slices.Concat(violationsOf(t, 55001159), violationsOf(t, 55001337), violationsOf(t, 56000047)) {
-		require.Equal(t, FalseConflict, violation.Kind, violation)
-		fault = errors.New(string(violation.Kind))
+	for _, seed := range seeds {
+		for _, violation := range violationsOf(t, seed) {
+			require.Equal(t, FalseConflict, violation.Kind, violation)
+			fault = errors.New(string(violation.Kind))
+		}
 	}
 	known.Races(t, string(FalseConflict), fault)
 }
