@@ -74,3 +74,16 @@ Nothing here brings a whole run near twelve minutes. The last took 24 minutes, w
 Twice a test died inside Go's runtime, once with `ThreadSanitizer: CHECK failed` ([an open bug of Go's](https://github.com/golang/go/issues/78156)). The runtime's source shows a way: a timer that is already due runs on its caller's thread, under a context of the detector's that the whole bubble shares. Two at once corrupt it.
 A copy of the runtime that printed each such timer's caller was run on samples of four packages. Of 535, `link`'s first dial had 492, and a crowd of devices makes those at one instant. Such waits now go through `clock.After`. Of the rest, 42 were `require.Eventually`'s ticks, which one goroutine reads.
 Neither crash was reproduced, so the cause is inferred. Patching the runtime for the tests was weighed, and would tie them to one version of Go.
+
+## On two cores
+
+A whole run would take about eight hours there, by its processor time and its waits. So parts of `3a78f247` ran on two cores of their own, under `taskset`, beside other work on the rest.
+
+| Part | Passed | Failed |
+|---|---|---|
+| Every package outside `test/` that is on the real clock | 159 | 0 |
+| Every test in `test/` that is new since `290fff5c`, but for scripts | 128 | 0 |
+| The longest on a simulated clock, for 35 minutes | 202 | 0 |
+| The longest of twelve packages in `test/`, likewise | 25 | 0 |
+
+The last two were then stopped, with three jobs under way. The scripts and the older tests of `test/apps` did not run.
