@@ -76,6 +76,25 @@ On a bed, with the absence cut to 35 s, in three alternating runs on a 32-core A
 
 **A wrong guess.** `TestSlowReadsDoNotSetThePaceOfABacklog` first had a guessed limit of 3 s, and failed 5 of 30 runs at 3.003. It was raised to 4; the old bounds take 10.5.
 
+## On the fleet
+
+One run of each, on other machines than before, and with all other changes of the time. So nothing here is this change's alone.
+
+| Workload | Late before | After |
+|---|---|---|
+| `zone-loss.toml` | 10,002, of which 9,351 in the busiest folder | **15,** and none there |
+| `morning.toml` | 71,096 | **56,298** |
+
+**The morning is not mended.** Two returning members of the busiest folder had 41,000 of those, and were up to 44 s late, where they had been 36. So they fared worse, and the other devices better: 15,000 against 41,000.
+While the last devices returned, the block servers were the bound: a read took a mean of 161 ms and then 308, where it had taken 165 at worst. More reads out may have caused that.
+But 5 s later reads took 50 ms and the lines were short, and those two still needed half a minute. **We did not find why.** Three leads, none tried:
+
+- Each also had a minute of its own saves to send. A fetch's request waits behind those on the one connection, and that counts as queueing, so the window stays shallow.
+- Connections were left as clogged 22 times, mostly then. A narrow link's window never deepens.
+- One machine of devices was 89% busy, with half of its time stolen. We did not check whether they were on it.
+
+A device has one queue of downloads, so their quiet folders' files were up to 37 s late too. Folders should take turns there.
+
 ## The checker now excuses one more case
 
 A full device shows a name before its bytes, so a program can delete a revision that never came. The name then gives a later revision, which is what promise 4 asks. But the checker waited for that deletion's commit.
