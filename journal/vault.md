@@ -66,29 +66,30 @@ And searching strays again only saves blocks whose object was being deleted at a
 
 ## The acceptance tests
 
-Those named `Measure` are in `test/vault`, and need `-measure`. Their figures are below.
+A model that had written none of the vault ran these again, at `5ebb6965` or just before, unless a row says otherwise. Those named `Measure` are in `test/vault`, and need `-measure`.
+*Quiet* is a 32-core AMD EPYC virtual machine that ran nothing else. Each ran once, unless it has three figures.
 
-| Asked | Shown by |
-|---|---|
-| The same answers from a directory and SeaweedFS | `TestEveryBucketGivesTheSameAnswers`, and each test that uses `buckettest.Each` |
-| No content, name or hash in any object | `TestWhatEveryServerLosesComesBackFromTheVault`, `TestBlocksComeBackAndNothingShows` |
-| Saves' p99 within 10%, up and cut off. Lag returns under 60 s after ten minutes | `TestMeasureSaves`. [At half the bytes](#ten-minutes-cut-off-on-a-quiet-machine), the lag and the p99 when up are met. Cut off, the p99 is 10 to 27% above that before, so **that is not shown** |
-| 200 MB/s and 5,000 blocks a second, under 1.02 bytes for each | `TestMeasureAKeeper` |
-| 3.2 times that on four times the servers | `TestMeasureKeepersScaling` |
-| 1,000 damaged objects | `TestAThousandDamagedObjectsAreHealedOrNamed`, `TestMeasureAThousandDamagedObjects`, `TestNoDamageToANoteStopsAKeeper` |
-| A purge during an upload, a recall and a rewrite | The simulation's `checkErased` and `recall`; `TestAPurgeReachesTheVaultOrNamesIt` and `TestColdFilesNeedTheVaultOnlyToBeRead` decrypt every object of blocks. Hashes and attributes stay in a base until the next |
-| A million files, destroyed under load | `TestMeasureARestore`, `TestADestroyedClusterIsRestoredFromItsVault` |
-| 100 leaders, key for key | `TestAPointEqualsAnExportAcrossAHundredLeaders`, on real replicas |
-| The old cluster's 30 days | `TestAnOldClusterThatRunsOnForThirtyDaysTakesNothingFromTheNew` |
-| Each earlier backup restores | `test/backup/specimen_test.go`, and `TestEverySpecimenIsRestored` for a vault |
-| 3,000 seeds. Removing the term, owner check, horizon, floor or watermark is noticed | Above. The watermark became a flag on each object |
-| Drop everything, then wipe a zone: packs under 5%, every revision reads | `TestOldBlocksLeaveTheServersAndComeBack`, where a zone is one server |
-| Cold reads: one request and 250 ms; 100 MB/s | `TestMeasureColdReads` |
-| 200 days: under 1.15 times what is retained | `TestTwoHundredDaysLeaveLittleDeadInTheVault`: 1.01 |
-| 60 appends: under 2 MB | `TestMeasureAppends` |
-| 0.7 PB of own disk | [A projection](cold-blocks.md#disk-for-2-pb-projected): 0.63 |
-| An outage, a refusal or a wrong key is not loss | `TestAnOutageHoldsUpNoSaveAndIsNotTakenForLoss`, `TestAStoreThatMisbehavesIsNeverTakenForLoss`, `TestKeysAndPlacesAreChecked` |
-| A rehearsal harms nothing | `TestARehearsalOnlyReadsAndARestoreTakesTheVaultOver` |
+| Step | Asked | Test | Result |
+|---|---|---|---|
+| 1 | The same answers from a directory and SeaweedFS | `TestEveryBucketGivesTheSameAnswers`, and each test that uses `buckettest.Each` | Passed |
+| 1 | No content, name or hash in any object | `TestWhatEveryServerLosesComesBackFromTheVault`, `TestBlocksComeBackAndNothingShows` | Passed |
+| 1 | Saves' p99 within 10%, up and cut off for ten minutes. Lag returns under 60 s | `TestMeasureSaves` | Met, [beside a control and with half the bytes in the outage](#ten-minutes-beside-a-control). While it catches up, 2.3 to 2.7 times the control's |
+| 1 | 200 MB/s and 5,000 blocks a second, under 1.02 bytes for each | `TestMeasureAKeeper` | Quiet: 1,222 MB/s and 16,680 to a directory, 735 and 12,930 to SeaweedFS. 1.0075 |
+| 1 | 3.2 times that on four times the servers | `TestMeasureKeepersScaling` | Quiet: 3.40, 3.31 and **3.11** |
+| 1 | 1,000 damaged objects | `TestAThousandDamagedObjectsAreHealedOrNamed`, `TestMeasureAThousandDamagedObjects`, `TestNoDamageToANoteStopsAKeeper` | Passed on both stores. Quiet: replaced in 5.5 and 5.6 s |
+| 1 | A purge during an upload, a recall and a rewrite | The simulation's `checkErased` and `recall`; `TestAPurgeReachesTheVaultOrNamesIt` and `TestColdFilesNeedTheVaultOnlyToBeRead` decrypt every object of blocks | Passed. Hashes and attributes stay in a base until the next |
+| 2 | A million files, destroyed under load | `TestMeasureARestore`, `TestADestroyedClusterIsRestoredFromItsVault` | The second passed. **The million was not run again:** [its one run on each store](#figures) met both goals |
+| 2 | 100 leaders, key for key | `TestAPointEqualsAnExportAcrossAHundredLeaders`, on real replicas | Passed |
+| 2 | The old cluster's 30 days | `TestAnOldClusterThatRunsOnForThirtyDaysTakesNothingFromTheNew` | Passed |
+| 2 | Each earlier backup restores | `TestEverySpecimenIsRestored`, in `test/backup` and in `test/vault` | Passed |
+| 3 | 3,000 seeds. Removing the term, owner check, horizon, floor or watermark is noticed | Above. The watermark became a flag on each object | 3,000 new seeds passed, from 100,000, and 100 of the world with real stores. Each removal was noticed |
+| 3 | Drop everything, then wipe a zone: packs under 5%, every revision reads | `TestOldBlocksLeaveTheServersAndComeBack`, where a zone is one server | Passed |
+| 3 | Cold reads: one request and 250 ms; 100 MB/s | `TestMeasureColdReads` | On a machine with a load of several hundred: one request, 178 ms, and **90 MB/s**. Its one earlier run had 155 |
+| 3 | 200 days: under 1.15 times what is retained | `TestTwoHundredDaysLeaveLittleDeadInTheVault` | Passed. It first gave 1.01 |
+| 3 | 60 appends: under 2 MB | `TestMeasureAppends` | 426 KB, with the file |
+| 3 | 0.7 PB of own disk | None | [A projection](cold-blocks.md#disk-for-2-pb-projected): 0.63 |
+| | An outage, a refusal or a wrong key is not loss | `TestAnOutageHoldsUpNoSaveAndIsNotTakenForLoss`, `TestAStoreThatMisbehavesIsNeverTakenForLoss`, `TestKeysAndPlacesAreChecked` | Passed |
+| | A rehearsal harms nothing | `TestARehearsalOnlyReadsAndARestoreTakesTheVaultOver` | Passed |
 
 ## What an independent check found
 
@@ -161,7 +162,11 @@ The rest are one run each on such a machine, with `-run TestMeasureNAME -measure
 | Blocks of 8 KiB, a second, on a shared machine | 27,700 | 89,500 | 3.2 | |
 
 The keepers' cores are never idle, so they wait for nothing that they share. In the first run 14% of their time was stolen by the host, and the kernel's share was 46 to 60% against 30.
-That fits a virtual machine's first touch of its memory, and probably explains an earlier 2.6. Nothing was changed, and the median still misses the goal. A shard has one keeper, so servers beyond the number of shards add nothing.
+That fits a virtual machine's first touch of its memory, and probably explains an earlier 2.6. Nothing was changed, and that median misses the goal. A shard has one keeper, so servers beyond the number of shards add nothing.
+
+Three more runs, with 100 GiB of memory touched first, gave 766, 752 and 806 MB/s on 3 servers, and 2,604, 2,489 and 2,504 on 12: **3.40, 3.31 and 3.11.** No time was stolen, and at most 1% was idle.
+What stands in the way is that a busy core does less when twelve are busy: 207 to 217 MB/s against 251 to 269, with the same third in the kernel. All share one machine's memory and caches, on which `dd` scales by 3.6.
+That cause was not measured apart, and separate machines were not tried.
 
 | Name | Result |
 |---|---|
@@ -193,7 +198,7 @@ The price is lag: 21 s, from 10.
 | The vault on the servers' disk | 113 against 16.1; 74 against 16.7 | 15.0 against 15.4; 20.9 against 16.6 |
 | In memory | 34 against 15.4 | 15.0 against 17.6 |
 
-The test now has no vault before and after, and each part lasts 15 s. With the vault in memory, as if it were another machine:
+The test then had no vault before and after, and each part lasted 15 s. With the vault in memory, as if it were another machine:
 
 | p99, ms | None | Up | Cut off | Catching up | None again |
 |---|---|---|---|---|---|
@@ -237,7 +242,36 @@ No save failed. The lag was 17 s before each outage, and is read every 10 s afte
 
 The miss may not be the vault's: with none, the p99 was 36 to 54% higher at the end than at the start, which is more than the margin being tested.
 But the last part is no clean control. It begins a second after `vault off`, and was slower than the 10 s before it in two runs, and barely faster in the other.
-Also, 15 s can miss a rare stall that 600 s include. A run of the same length with no vault would settle it, and the test has no such mode.
+Also, 15 s can miss a rare stall that 600 s include. A run of the same length with no vault would settle it, and the test had no such mode.
+
+### Ten minutes beside a control
+
+**What grows in an outage,** by reading: the queue, by a row for each command, and each replica's memory of changed keys, up to 256 MiB a server.
+A commit does the same work however long either is, and so does the question for the lag. A keeper asks the shard and the store once in 8 s. So nothing was changed.
+The test itself kept every save's times under one lock, and scanned them all for each report. It no longer does.
+
+Six runs in turns would not fit the time, so **two clusters ran side by side,** each on 16 cores of the quiet machine, and swapped halves for each run. There were no other runs.
+
+    taskset -c 0-15 go test ./test/vault -run 'TestMeasureSaves$' -v -timeout 14m -measure 1 \
+        -outage 600 -outage-largest 524288 -vault-in /dev/shm -moved-servers 2
+    # and the same on 16-31, with -control
+
+| p99, ms: with a vault, and the control | Neither has one, 15 s | Up, 45 s | Cut off, 600 s | Catching up, 30 s | Lag after that |
+|---|---|---|---|---|---|
+| The vault's on cores 0-15 | 12.56, 13.52: -7% | 13.60, 13.99: **-3%** | 12.38, 12.81: **-3%** | 105, 45 | 22 s |
+| On 16-31 | 12.79, 12.16: +5% | 12.60, 12.07: **+4%** | 10.99, 10.50: **+5%** | 61, 22 | 22 s |
+| On 0-15 | 12.55, 12.92: -3% | 12.96, 13.17: **-2%** | 11.35, 11.77: **-4%** | 55, 20 | 22 s |
+
+No save failed. The differences follow the half of the machine, and are there before either has a vault.
+From the first minute of the outage to the last, the p99 rose by 82, 19 and 24% with the vault, and by 85, 18 and 26% in the control. So the earlier miss fits the age of the run, and not the outage.
+Through the outage the three metadata servers used 1.75, 1.73 and 1.73 cores, against 1.79, 1.61 and 1.77. They ended it with 2,120 MB in all, against 1,450.
+
+What this does not show:
+
+- **The clusters shared one disk,** so a cost that the vault put on it would have slowed both. Catching up did, and raised the control's p99 by half or more. While cut off, the vault writes only two more rows for each command.
+- It has 800 commits a second, with 46 MB/s, and 23 in the outage. Two block servers of each cluster kept their data in memory, since the disk had 80 GB for over 110. The design estimates a tenth of the peak at 490 MB/s, or 880 GB of copies in ten minutes.
+- Requests failed at once. A store that hangs was not timed.
+- **Catching up is not within 10%.** It took the p99 to 4 to 8 times that with the vault up, and the metadata servers to 3.2 cores, for 480,000 blocks in under 30 s. It is still not paced.
 
 ## Wrong guesses
 
