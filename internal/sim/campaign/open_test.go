@@ -19,20 +19,19 @@ func TestAnOldIndexAndJournalRaiseNoFalseAlarm(t *testing.T) {
 }
 
 func TestAJobMakesNoConflictCopyAfterAReaderOfAStaleSave(t *testing.T) {
-	markFalseConflicts(t, 55001159, 55001337, 56000047, 57000729)
+	known.Races(t, string(FalseConflict), falseConflictOf(t, 55001159, 55001337, 56000047, 57000729))
 }
 
 func TestACurrentEditorMakesNoConflictCopyAfterItsStateIsLostTwice(t *testing.T) {
-	markFalseConflicts(t, 57100949)
+	known.Races(t, string(FalseConflict), falseConflictOf(t, 57100949))
 }
 
-func markFalseConflicts(t *testing.T, seeds ...uint64) {
-	var fault error
+func falseConflictOf(t *testing.T, seeds ...uint64) (fault error) {
 	for _, seed := range seeds {
 		for _, violation := range violationsOf(t, seed) {
 			require.Equal(t, FalseConflict, violation.Kind, violation)
 			fault = errors.New(string(violation.Kind))
 		}
 	}
-	known.Races(t, string(FalseConflict), fault)
+	return fault
 }
