@@ -26,3 +26,9 @@ A second model read the changes to the checker and its workload.
 
 **A wrong guess:** that the marks after power cuts came of this round's fewer fsyncs. A build that printed each stored suspicion at the start showed one editor's, shared among twenty files.
 That is worth knowing on a farm: a dispatcher that reads a running editor's unsynced, shorter save and pipes into its jobs has their last minute's outputs marked after a power cut.
+
+## Found on the last build
+
+| Seeds | Showed | Cause | Now |
+|---|---|---|---|
+| 21107 | After an old disk, a program replaced its own device's later save, unread and with no conflict copy. History kept it | The product. An open by a program that is stale only begins a *rereading*, which does not count as being shown the old content. The later save then arrives as this device's own, on which nobody is stale | Open, with a marked test. [One line](a-rereading-counts-as-shown.patch) makes that test's fault go, but it came after the freeze |

@@ -3,6 +3,8 @@ package files_test
 import (
 	"errors"
 	"fmt"
+	"os"
+	"slices"
 	"testing"
 	"time"
 
@@ -108,5 +110,41 @@ func TestThisDevicesLateMarkOnAColleaguesSaveDoesNotMakeItThisDevicesOwn(t *test
 		a.comeBack()
 		a.as(editor).replace("doc", "the editor's")
 		require.Equal(t, []string{"the colleague's", "the editor's"}, contents(requireSame(a, b)), s.story())
+	})
+}
+
+func TestAJobThatReadsWhatAnOldDiskShowsReplacesNoLaterSaveThatComesMeanwhile(t *testing.T) {
+	eachWay(t, "it was replaced", func(t *testing.T, s *servers, comesMeanwhile bool) bool {
+		a, parent := s.join("a"), newEditor()
+		a.disconnect()
+		a.write("doc", "first")
+		time.Sleep(2 * time.Second)
+		a.kill()
+		backup := a.backUp()
+		a.comeBack()
+		a.write("doc", "second")
+		a.wait()
+		a.as(parent).read("doc")
+		time.Sleep(10 * time.Second)
+		a.kill()
+		require.NoError(t, a.disk.Restore(backup))
+		a.start()
+		job := a.as(parent).child()
+		f := job.open("doc", os.O_RDONLY)
+		if comesMeanwhile {
+			a.connect()
+			a.wait()
+		}
+		text, err := f.readAll()
+		require.NoError(t, err)
+		require.Equal(t, "first", text)
+		if f.close(); !comesMeanwhile {
+			a.connect()
+			a.wait()
+		}
+		job.write("doc", "mine")
+		kept := contents(requireSame(a))
+		require.Contains(t, kept, "mine")
+		return !slices.Contains(kept, "second")
 	})
 }
