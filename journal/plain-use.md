@@ -2,6 +2,7 @@
 
 A round of testing at `290fff5c` listed what plain use and default settings still got wrong. A model that had written none of the fixes went through that list against the code.
 "Script" is a tester's own, which failed at `290fff5c`, and is not in this repository.
+All twelve passed at `170a0e83`, once each, and [healthy work was counted again](healthy-work.md#again-after-the-last-fixes). The first two rows' tests passed 6 and 5 times at a load of 600. Of the other tests we checked that they exist, and left their running to CI.
 
 | Item | Tests | State |
 |---|---|---|
@@ -15,7 +16,7 @@ A round of testing at `290fff5c` listed what plain use and default settings stil
 | A rewound source had its old time | `TestARewoundFileIsNewerThanWhatItReplaces`, script | [Fixed](bugs/a-rewound-source-looked-old-to-make.md). A colleague's offline save is open |
 | A lone writer conflicted with itself | `TestAProgramsOwnAppendLeavesItCurrentOnAnOldDisk`, script | [Fixed](bugs/an-append-left-its-writer-behind.md) |
 | A revision was dated before its parent | `TestACommitThatWasPassedIsNotDatedBeforeItsParent`, script | [Fixed](bugs/a-revision-was-dated-before-its-parent.md) |
-| A slow gateway kept its readers | `TestASlowGatewayIsLeftThoughTheOtherCouldNotBeHadAtFirst`, two scripts | [Fixed](bugs/a-second-opinion-was-spent-unheard.md) |
+| A slow gateway kept its readers | `TestASlowGatewayIsLeftThoughTheOtherCouldNotBeHadAtFirst`, two scripts | [Fixed](bugs/a-second-opinion-was-spent-unheard.md), unless the next gateway turns slow at once |
 | Vouch's keys and tokens synced | `TestVouchsOwnKeysAndTokensStayOnTheirDevice`, script | [Fixed](bugs/own-keys-and-tokens-synced.md), unless compressed or deep in a large file |
 | A crash ended a pause | `TestAPauseEndsOnlyWithTheMachineUnlessItPersists`, script | [Fixed](bugs/a-crash-ended-a-pause.md) |
 | Copies hid a mass deletion, from the alarm and the brake | `TestAFewCopiesHideNoMassDeletion`, `TestARecountLeavesOutOnlyWhatIsKeptElsewhere` | [Fixed](bugs/a-few-copies-hid-a-mass-deletion.md) |
@@ -26,7 +27,7 @@ A round of testing at `290fff5c` listed what plain use and default settings stil
 | Entra's claims | `TestEntrasOwnAccountsSignInByTheNamesThatItGaveThem` | [Fixed](bugs/entras-first-sign-ins-were-refused.md), against a mock |
 | A gateway's memory under a cgroup, and MPTCP | `TestTheTightestCgroupAboveAProcessSizesIt`, `TestListenersUsePlainTCP` | [Fixed](bugs/a-gateway-ignored-its-cgroup.md) |
 | The changelog's step for `activity --until` | | It is there |
-| A user's healthy pipelines were marked, and `doctor` was silent | `TestAClientThatIsLentTheConnectorTellsQuickPipelinesApart`, `TestDoctorSaysWhenTheClientCannotHearHowProgramsEnd` | [Fixed](bugs/an-ordinary-users-pipelines-are-marked.md) with the package. Without it, only `doctor` is |
+| A user's healthy pipelines were marked, and `doctor` was silent | `TestAClientThatIsLentTheConnectorTellsQuickPipelinesApart`, `TestDoctorSaysWhenTheClientCannotHearHowProgramsEnd` | [Fixed](bugs/an-ordinary-users-pipelines-are-marked.md) with the package, but not on Linux 6.1. Otherwise only `doctor` is |
 
 ## Lost work
 
@@ -41,7 +42,7 @@ A round of testing at `290fff5c` listed what plain use and default settings stil
 
 ## Other rows that take only plain use
 
-These stay open. Each is one half of two histories that make the same calls, so a rule for it would hold, mark or undo the other, which is the commoner.
+These stay open, by reading and with no new try. Each is one half of two histories that make the same calls, so a rule for it would hold, mark or undo the other, which is the commoner.
 
 | Open | Its healthy twin |
 |---|---|
