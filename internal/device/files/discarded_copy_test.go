@@ -46,3 +46,34 @@ func TestADiscardedCopyComesBackHeldThoughAnotherFileOfItsSizeIsRead(t *testing.
 		require.Equal(t, 1, a.Status().Held)
 	})
 }
+
+func TestAWholeCopySyncsUnmarkedThoughHalfOfOneWasHeldAndDiscarded(t *testing.T) {
+	inBubble(t, func(t *testing.T, s *servers) {
+		a, text := s.join("a"), noise(1, 20_000)
+		a.write("original", text)
+		a.wait()
+		a.discardCopy(text[:10_000])
+		copier := a.program()
+		copier.write("second", copier.read("original"))
+		a.wait()
+		require.Equal(t, "synced", a.state("second"))
+	})
+}
+
+func TestACopyThatEqualsADiscardedOneSyncsThoughAnotherFileOfItsSizeIsReadMeanwhile(t *testing.T) {
+	eachWay(t, "it was held", func(_ *testing.T, s *servers, readsOther bool) bool {
+		a, text := s.join("a"), noise(1, 20_000)
+		a.write("original", text)
+		a.write("other", noise(2, len(text)))
+		a.wait()
+		a.discardCopy(text)
+		copier := a.program()
+		copied := copier.read("original")
+		if readsOther {
+			a.program().read("other")
+		}
+		copier.write("second", copied)
+		a.wait()
+		return a.Status().Held > 0
+	})
+}

@@ -70,6 +70,28 @@ func TestAWatchOfListedNamesBeginsOffline(t *testing.T) {
 	})
 }
 
+func TestAWatchOfListedNamesBeginsOfflineThoughAnotherWaits(t *testing.T) {
+	eachWay(t, "it waits too", func(t *testing.T, s *servers, anotherWaits bool) bool {
+		s.studio()
+		b := s.joinAsIf("b", hugeFolder)
+		b.list("shots")
+		b.list("shots/3")
+		b.disconnect()
+		if anotherWaits {
+			go func() {
+				release, _ := b.HoldNames(t.Context(), "shared/shots/5")
+				release()
+			}()
+			time.Sleep(time.Second)
+		}
+		ctx, cancel := context.WithTimeout(t.Context(), time.Hour)
+		defer cancel()
+		release, err := b.HoldNames(ctx, "shared/shots/3")
+		defer release()
+		return err != nil
+	})
+}
+
 func TestAFileCanBeMadeOfflineInALargeDirectoryThatWasNeverListed(t *testing.T) {
 	eachWay(t, "no name can be made", func(t *testing.T, s *servers, isLarge bool) bool {
 		a := s.join("a")
