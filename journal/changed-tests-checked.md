@@ -109,3 +109,56 @@ A model that had written none of them read each changed or deleted line of the t
 Marks were removed from tests that now require the right answer. The checker's new counts sort late deliveries, and excuse none.
 The vault's eleven rare defences, which CI skipped, are now removed in every run, and its simulation excuses fewer recalls.
 The campaign's seed 54001280 must now be clean. The marked test in its place uses `known.Races`, so it also passes if its bug does not show.
+
+## The changes after `3a78f247`
+
+A model that had written none of them read each changed or deleted line of the tests and checkers, up to `3baeb32b`. It repeated the new simulated tests of the file system 20 times, the link's 60 and the campaign's 25, with no failure. It ran no test on a real mount.
+
+### Looser
+
+| Test or checker | Change | Verdict |
+|---|---|---|
+| The simulator's check of promise 4 | A revision is not late on a device that had heard of it, and deleted its file within the 10 s | Looser, and within the promise: the name then gives a later revision. Five cases bound it. Counts of late deliveries from before and after differ by this too |
+| Light devices | An open hurries its file's download, if that has one block | Easier for them, and what a full device does. Its effect was not measured |
+| The independent check of errors | A read may fail in a pause that began while a colleague's revision of that file was being read | Looser, by a stated rule. Two doctored records still fail |
+| Its check of marks | A mark for an unseen end passes if the save had no fsync, and its program ended in a crash or just before | Looser, by a stated rule. Three doctored records still fail |
+| Its workload | Jobs come on a descriptor of their own, and leaves are moved by a child | Easier. Those marks were by the rules, but no run now has a dispatcher that reads files and pipes into its jobs |
+| Its story of shares | Reads a file before deleting it | Easier in that step, with one more claim. The unread deletion was undone by a stated rule |
+| `TestACopyOfAGoodFileSyncsThoughAnEqualOneWasHeldAndDiscarded` | Lost its mark, and gained a crash. It also lost its control, in which half a copy was discarded | Stricter but for that. The control is back, as `TestAWholeCopySyncsUnmarkedThoughHalfOfOneWasHeldAndDiscarded` |
+
+### Changed with their rules
+
+| Test | Change | Verdict |
+|---|---|---|
+| `TestABatchSkipsAnUnreadableFileAndARenderDoesNot`, and the real batch in `test/apps` | A batch's later outputs must be marked, where they had to be unmarked | As exact. The product now marks healthy work that it did not, and the known issues say so |
+| `TestATouchThatOutlivesARottenIndexDoesNotMakeAnothersContentOwn` | Also cuts the witness's changes | As strict. The index would otherwise be mended, and the story not be reached |
+| The tour | Edits its raced file, where it overwrote it unread | The same expectations. It no longer shows the mark of a blind overwrite |
+
+### As strict, or stricter
+
+| Test | Change |
+|---|---|
+| `TestAFloodInAFewFoldersDelaysNoOthers` | 300 ms at the shards again, unmarked. The model gives the gateway half of a commit's time at its shard as the signal, which is an assumption |
+| `TestAShardsQueueDoesNotGrowInALongOverload` | 150 ms again, unmarked, and for the worst commit after the first 3 s, not the last one |
+| `TestABacklogDrainsThroughAShardThatIsOnlySlow` | Also with stalls. A shard whose every batch is long is now throttled by design, and is not in it |
+| `TestAShardThatIsUnevenButHasNoQueueHoldsNoCommitBack` | Its uneven times now steer |
+| `TestAFileEntersAnOfficeOnceAndSpreadsInTime` | Two of three marks went. Liars take 4.40 s, were 3.5, and may take 4.5. The model gives the same time in every run |
+| `TestTwoFlippedBitsInAFileOfOnePageAreMended` | Unmarked, with three sizes |
+| `TestADirectorySwapSparesWhatItsSuccessorNeverHad`, `TestAMoveOntoAnEqualFileCountsThoughNothingTiesItsSteps` | Every case stays, with four more and one more |
+| `TestAJobMakesNoConflictCopyAfterAReaderOfAStaleSave` | Two more seeds. It still passes if its fault does not show |
+| The ring's tests, the lent connector's, the vault's helpers and the gateway's cable | Only arguments and set-up |
+| The vault's simulation | Split into four files. Sorted, their lines differ only in imports and headings |
+| The vault's demo, and the package's virtual machine | One more step each |
+| The independent check's stories | `access.go` became `aside.go`, with both its stories. The vault's story may never stop early |
+| `TestMeasureSaves` | Rewritten with a control. It has the same default load, and judges no time |
+
+### Margins of new limits
+
+All are on the simulated clock. No new test compares a time on the real one, except that a shard's work must take more than none.
+
+| Test | Seen | Limit |
+|---|---|---|
+| `TestSlowReadsDoNotSetThePaceOfABacklog`, 15 runs | 2.76 to 3.00 s | 4 |
+| `TestNewsWaitsBehindNoMoreOfABacklogThanTheWindowOnAFullLink`, 15 runs | 2.6 to 3.9 MB | 5.2 |
+| `TestASlowGatewayIsLeftThoughTheOtherCouldNotBeHadAtFirst`, 100 runs | Always 2.0, 4.0, 20.0 and 60.0 s | 3, 6, 35 and 61 |
+| `TestAWindowDeepensOnlyByWhatIsInNoQueueOfTheLink`, 100 runs | Always 86 | 96 |

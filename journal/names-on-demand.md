@@ -109,3 +109,4 @@ It now says so only once they are listed, which offline means waiting. The first
 - A move above a lock in an unknown directory is undone afterwards, with a notice, and not refused.
 - After a lost index, an unpinned file that a colleague has moved meanwhile is fetched again.
 - A listing waits for all of its directory, since the device lists in another order than the servers.
+- A watch waits until nothing at all is left to list. So offline, one of a listed path, which used to begin, waits behind another watch or a pin. Its test is marked.
