@@ -112,7 +112,7 @@ The campaign's seed 54001280 must now be clean. The marked test in its place use
 
 ## The changes after `3a78f247`
 
-A model that had written none of them read each changed or deleted line of the tests and checkers, up to `3baeb32b`. It repeated the new simulated tests of the file system 20 times, the link's 60 and the campaign's 25, with no failure. It ran no test on a real mount.
+A model that had written none of them read each changed or deleted line of the tests and checkers, up to `7e8074ec`. It repeated those that were new at `3baeb32b` of the file system 20 times, of the link 60 and of the campaign 25, with no failure. It ran no test on a real mount.
 
 ### Looser
 
@@ -146,7 +146,7 @@ A model that had written none of them read each changed or deleted line of the t
 | `TestTwoFlippedBitsInAFileOfOnePageAreMended` | Unmarked, with three sizes |
 | `TestADirectorySwapSparesWhatItsSuccessorNeverHad`, `TestAMoveOntoAnEqualFileCountsThoughNothingTiesItsSteps` | Every case stays, with four more and one more |
 | `TestAJobMakesNoConflictCopyAfterAReaderOfAStaleSave` | Two more seeds. It still passes if its fault does not show |
-| The ring's tests, the lent connector's, the vault's helpers and the gateway's cable | Only arguments and set-up |
+| The ring's tests, `TestWhatWaitedAtTheBrakeLeavesWithoutWhatCameLater`, the lent connector's, the vault's helpers and the gateway's cable | Only arguments and set-up |
 | The vault's simulation | Split into four files. Sorted, their lines differ only in imports and headings |
 | The vault's demo, and the package's virtual machine | One more step each |
 | The independent check's stories | `access.go` became `aside.go`, with both its stories. The vault's story may never stop early |
