@@ -36,14 +36,14 @@ func (a *agent) playOffice(ctx context.Context) error {
 		}
 	}
 	sleep(ctx, time.Until(a.Start))
-	var beside, lasting sync.WaitGroup
+	var beside, lasting sync.WaitGroup // The other devices do not wait for the second, which may outlast their patience.
 	var branchErr, asideErr, vastErr, waysErr error
 	beside.Go(func() { waysErr = a.playWays(ctx) })
 	if a.Long() {
-		beside.Go(func() { branchErr = a.playBranch(ctx) })
+		lasting.Go(func() { branchErr = a.playBranch(ctx) })
 		beside.Go(func() { asideErr = a.playAside(ctx, "aside", a.Duration/2, story.Aside...) })
 	}
-	if a.Vast { // It may outlast the other devices' patience.
+	if a.Vast {
 		lasting.Go(func() { vastErr = a.playAside(ctx, "vast", time.Second, story.Vast) })
 	}
 	for n := 0; (n < len(story.All) || time.Since(a.Start) < a.Duration) && ctx.Err() == nil; n++ {
@@ -53,10 +53,10 @@ func (a *agent) playOffice(ctx context.Context) error {
 	stage.Play(story.Last, "last", ann, bob)
 	e := record.Event{Start: time.Now(), Final: &record.Final{}}
 	e.Final.Stories, err = story.List(bob.Mount)
-	if a.rec.Finish(e, err); a.Vault {
+	a.rec.Finish(e, err)
+	if lasting.Wait(); a.Vault { // It takes the branch's ports.
 		err = errors.Join(err, a.playRehearsal(ctx, stage))
 	}
-	lasting.Wait()
 	return errors.Join(err, branchErr, asideErr, vastErr, waysErr)
 }
 
