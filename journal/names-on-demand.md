@@ -99,6 +99,7 @@ At a load of 200, 100,000 files gave their first in 1.3 s, with a longest save o
 
 `vouch watch` said `watching` though it had not listed its directories, and their later listing cannot tell a change from a file that was there all along. So it skipped lines in silence.
 It now says so only once they are listed, which offline means waiting. The first try did nothing for a path whose way was unknown, and showed a second gap: a watched path that came in a moved directory was never listed. So the directories above it are listed too, as for a pin. An error was weighed, and would end a farm's watcher at each start during an outage. Dating each listed file against the watch's start would still miss deletions.
+A reviewer (a model) then showed that a listed path waited behind any other watch. It now waits only if it lacks a directory of its own.
 
 ## Left
 
@@ -109,4 +110,3 @@ It now says so only once they are listed, which offline means waiting. The first
 - A move above a lock in an unknown directory is undone afterwards, with a notice, and not refused.
 - After a lost index, an unpinned file that a colleague has moved meanwhile is fetched again.
 - A listing waits for all of its directory, since the device lists in another order than the servers.
-- A watch waits until nothing at all is left to list. So offline, one of a listed path, which used to begin, waits behind another watch or a pin. Its test is marked.

@@ -71,7 +71,7 @@ func TestAWatchOfListedNamesBeginsOffline(t *testing.T) {
 }
 
 func TestAWatchOfListedNamesBeginsOfflineThoughAnotherWaits(t *testing.T) {
-	eachWay(t, "it waits too", func(t *testing.T, s *servers, anotherWaits bool) bool {
+	bothWays(t, func(t *testing.T, s *servers, anotherWaits bool) bool {
 		s.studio()
 		b := s.joinAsIf("b", hugeFolder)
 		b.list("shots")

@@ -74,11 +74,16 @@ func (l *Lister) isWanted(directory tree.Key) bool {
 		return true
 	}
 	for path, withWay := range l.held {
-		if own := l.Core.Path(e) + "/"; *path == "" || strings.HasPrefix(own, *path+"/") || withWay && strings.HasPrefix(*path, own) {
+		if holds(*path, withWay, l.Core.Path(e)) {
 			return true
 		}
 	}
 	return false
+}
+
+// holds reports whether holding a path lists a directory.
+func holds(path string, withWay bool, directory string) bool {
+	return path == "" || strings.HasPrefix(directory+"/", path+"/") || withWay && strings.HasPrefix(path, directory+"/")
 }
 
 // Hold keeps all that is at a path listed, until release. It returns once that is so, or with why it is not yet. The core is unlocked.
@@ -105,10 +110,21 @@ func (l *Lister) hold(ctx context.Context, path string, withWay bool) (release f
 // HoldForWatch is Hold of the directories above a path too, through which it may yet come.
 // It returns only once all are listed, or ctx ends. The core is unlocked.
 func (l *Lister) HoldForWatch(ctx context.Context, path string) (release func(), err error) {
-	if release, err = l.hold(ctx, path, true); err != nil {
-		err = l.Core.Until(ctx, func() bool { return !l.IsBusy() })
+	if release, err = l.hold(ctx, path, true); err == nil || !l.lacksForWatch(strings.Trim(path, "/")) {
+		return release, ctx.Err() // What failed may have been wanted by others.
 	}
-	return release, err
+	return release, l.Core.Until(ctx, func() bool { return !l.IsBusy() })
+}
+
+// lacksForWatch reports whether a directory at or above a path has yet to be listed. The core is unlocked.
+func (l *Lister) lacksForWatch(path string) (lacks bool) {
+	for _, f := range tree.AllFolders(l.Core) {
+		tree.InChunks(l.Core, l.unlisted(f), func(directory tree.Key) {
+			e := l.Core.Get(directory)
+			lacks = lacks || e.Entry != nil && f.Member && holds(path, true, l.Core.Path(e))
+		})
+	}
+	return lacks
 }
 
 // awaitWanted returns once all that is wanted is listed, or there have been more failures than so many. The core is unlocked.
