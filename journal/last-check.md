@@ -31,4 +31,4 @@ That is worth knowing on a farm: a dispatcher that reads a running editor's unsy
 
 | Seeds | Showed | Cause | Now |
 |---|---|---|---|
-| 21107 | After an old disk, a program replaced its own device's later save, unread and with no conflict copy. History kept it | The product. An open by a program that is stale only begins a *rereading*, which does not count as being shown the old content. The later save then arrives as this device's own, on which nobody is stale | Open, with a marked test. [One line](a-rereading-counts-as-shown.patch) makes that test's fault go, but it came after the freeze |
+| 21107 | After an old disk, a program replaced its own device's later save, unread and with no conflict copy. History kept it | The product. An open by a program that is stale only begins a *rereading*, which does not count as being shown the old content. The later save then arrives as this device's own, on which nobody is stale | Fixed after the freeze, by one line: it counts. `TestAJobThatReadsWhatAnOldDiskShowsReplacesNoLaterSaveThatComesMeanwhile` |

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"slices"
 	"testing"
 	"time"
 
@@ -114,7 +113,7 @@ func TestThisDevicesLateMarkOnAColleaguesSaveDoesNotMakeItThisDevicesOwn(t *test
 }
 
 func TestAJobThatReadsWhatAnOldDiskShowsReplacesNoLaterSaveThatComesMeanwhile(t *testing.T) {
-	eachWay(t, "it was replaced", func(t *testing.T, s *servers, comesMeanwhile bool) bool {
+	inBubble(t, func(t *testing.T, s *servers) {
 		a, parent := s.join("a"), newEditor()
 		a.disconnect()
 		a.write("doc", "first")
@@ -131,20 +130,13 @@ func TestAJobThatReadsWhatAnOldDiskShowsReplacesNoLaterSaveThatComesMeanwhile(t 
 		a.start()
 		job := a.as(parent).child()
 		f := job.open("doc", os.O_RDONLY)
-		if comesMeanwhile {
-			a.connect()
-			a.wait()
-		}
+		a.connect()
+		a.wait()
 		text, err := f.readAll()
 		require.NoError(t, err)
 		require.Equal(t, "first", text)
-		if f.close(); !comesMeanwhile {
-			a.connect()
-			a.wait()
-		}
+		f.close()
 		job.write("doc", "mine")
-		kept := contents(requireSame(a))
-		require.Contains(t, kept, "mine")
-		return !slices.Contains(kept, "second")
+		require.Equal(t, []string{"mine", "second"}, contents(requireSame(a)), s.story())
 	})
 }

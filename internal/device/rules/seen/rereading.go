@@ -28,6 +28,7 @@ type Rereading struct {
 
 // Reread follows an open of a target on which p is stale. name is the last in its path.
 func (p *Program) Reread(t Target, name string, size int64) *Rereading {
+	p.table.noteShown(t)
 	return &Rereading{program: p, target: t, name: name, size: size, known: p.Known(t)}
 }
 
