@@ -153,7 +153,7 @@ One more pair gave no verdict: an old gateway was gone before its turn, and the 
 
 ## Playing the day
 
-A thousandth of `day.toml`, with its large file cut to 8 MiB, started and ended on one machine with the third set's new build: 120 full devices, 43 faults, 315 s, and every promise kept. The whole prepares, and has not been played since [`564c5313`](the-day.md#the-whole), when it took 490 core-hours.
+A thousandth of `day.toml`, with its large file cut to 8 MiB, started and ended on one machine with the third set's new build: 120 full devices, 43 faults, 315 s, and every promise kept. The whole has [since been played](the-last-runs.md#the-day).
 
 | Machines | Cores | Run |
 |---|---|---|

@@ -52,7 +52,7 @@ Two gateways can still plan at once, and did for 20 s. Folders may then be split
 
 ## Two things that were not changed
 
-**A folder takes 2 to 5 s to leave a starved gateway:** two reports, a round of planning, the table's way to each gateway, and a handshake. Each step guards against one bad moment. In [the last peaks](the-last-runs.md#the-peak-for-120-s) the slowest 1% waited on machines of devices, and not there.
+**A folder takes 2 to 5 s to leave a starved gateway:** two reports, a round of planning, the table's way to each gateway, and a handshake. Each step guards against one bad moment. In [the last peaks](the-last-runs.md#the-peak-for-120-s) the slowest 1% waited mostly on machines of devices.
 
 **Starved devices that do not say so.** Of one earlier peak's 394, 334 were on one machine and 60 on another. Those that we traced were acknowledged within eight seconds, and most were 10 to 14 s late. A device that has heard nothing has only its run queue to go by, and these waits seem to have been in its machine's tunnel. For 116 of them the host had not taken 30% either, so no status would have excused them.
 

@@ -1,6 +1,6 @@
 # A day with every device full
 
-It ran on `564c5313`, a commit of [the refused work](refused-work.md), before the fixes that were later taken from there. Its workload and tools are in `01c00e55`.
+[A later entry](the-last-runs.md#the-day) has the day on the final design. This one ran on `564c5313`, a commit of [the refused work](refused-work.md), before the fixes that were later taken from there. Its workload and tools are in `01c00e55`.
 
 ## The question for separate machines
 

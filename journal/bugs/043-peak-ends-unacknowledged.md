@@ -9,5 +9,5 @@
 | 4 GiB | Level for 285 s. Then arrivals fell from about 600 a second to 15, with the disk 94% full, and the run did not end |
 
 - **Cause:** The second run looks as the fleet's did. Servers with no room [defer saves](../room.md), which wait on their devices, and the simulator waits for every save. So the disks were too small for the workload.
-- **Not shown:** The whole fleet has not been run again, and its failed saves were not seen at this size. The checker now counts a failed save with no cause as a violation.
+- **Since:** With room on its disks, [the day](../the-last-runs.md#the-day) had every save of its five minutes acknowledged. The failed saves were not seen at the small size. The checker now counts a failed save with no cause as a violation.
 - **Tests:** Those of the reserve, in `test/e2e/room_test.go`.
