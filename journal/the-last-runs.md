@@ -148,3 +148,7 @@ One run each. *Late* broke promise 4, and *confessed* was on a starved device th
 | None late at four times the peak | No | The fleet commits 2.5 times the peak, with gateways moving up to 690 MB/s. The 350,000 saves that waited took 64 s, and the busiest folders' members fetch slower than that drains |
 | No collapse in restarts and the morning | Yes | |
 | Normal within 15 s of those | No | The rate returns within 10 s. Backlogs of 7,000 to 39,000 saves take 18 to 54 s. In the morning commits were normal after about 15 s, but two members were not |
+
+## A rolling upgrade
+
+[`test/faults/upgrade`](returning-devices.md#a-rolling-upgrade) from `290fff5c` to `170a0e83`, once in each order, on one busy machine: 1,800 devices and 12 servers. Nothing was lost, poisoned or failed, and the slowest saves took 1.8 and 2.6 s.
