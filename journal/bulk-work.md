@@ -3,9 +3,61 @@
 ## The problem
 
 Unpacking 10,000 files of 4 KiB took four times as long as on [a file system that does nothing](mount-floor/memory.c), and five times until a colleague had read them. The aim is twice.
-One goroutine answers the kernel, and does some 450 µs of bookkeeping for each file while the program waits. **Trimming took about a sixth off that. [The intake](intake.md) halves the program's own wait. No goal in seconds is met;** the untar and the checkout take about twice the floor.
+One goroutine answers the kernel, and does some 450 µs of bookkeeping for each file while the program waits. **Trimming took about a sixth off that. [The intake](intake.md) halves the program's own wait. No goal in seconds is met;** the untar, `cp -a` and the checkout take about twice the floor.
 
 ## The last table
+
+    journal/mount-floor/bulk.py floor=./memory release=./older now=./vouch
+
+Seconds, until the program returns / until four readers on the other device have read it all. Three runs in turn at `170a0e83`, on an otherwise idle 32-core EPYC whose memory had been touched first.
+Each round ran the floor, the release and this build, in that order. The machine waited 1, 31 and 81 s for its host's processors in those, and 1, 60 and 12 s in the rounds of 100,000.
+
+| 10,000 files | Floor | `290fff5c` | Now | Median over the floor's | Goal |
+|---|---|---|---|---|---|
+| Untar | 2.5, 2.3, 2.5 | 9.2/12.4, 8.0/11.4, 11.1/14.4 | 5.1/8.0, 5.2/8.3, 6.4/9.5 | 2.1 | 4/5 |
+| `cp -a` | 2.7, 2.6, 2.9 | 9.8/12.8, 9.5/12.5, 10.9/13.5 | 5.8/8.9, 7.0/10.1, 4.9/8.5 | 2.2 | 4/5 |
+| Go's sources, up to 10,000 | 2.0, 2.0, 2.1 | 7.9/13.3, 10.4/15.0, 13.3/18.9 | 5.2/9.1, 5.3/9.6, 6.0/10.1 | 2.6 | 4/5 |
+| Eight at once | 1.0, 1.0, 1.2 | 9.6/12.6, 10.9/13.6, 12.5/15.1 | 4.7/8.1, 5.3/11.7, 4.7/7.9 | 4.6 | 1.4 |
+| 100,000 | 23, 26, 25 | 121/138, in one run | 70/88, 88/108, 76/93 | 3.0 | 48, until read |
+| `git checkout` of 2,000 | 0.45, 0.48, 0.60 | 1.8, 1.8, 2.4 | 1.05, 0.93, 1.01 | 2.1 | 0.9 |
+| `rm -rf` | 0.63, 0.63, 0.62 | 4.8, 4.6, 7.6 | 3.3, 4.5, 3.8 | 6.1 | 0.6 |
+| Read them cached | 0.63, 0.79, 0.70 | 1.9, 2.0, 2.4 | 2.0, 2.2, 1.9 | 2.8 | 1.0 |
+| A lone save, median ms | 0.4, 0.3, 0.3 | **1.9/11.7, 1.4/10.0, 1.7/12.0** | 2.9/13.2, 3.2/14.0, 4.0/18.3 | | 8, until read |
+| 1 GiB, after those | 0.5, 0.6, 0.7 | **1.2/2.3, 1.3/2.3, 2.1/3.1** | 1.1/2.5, 1.1/9.2, 1.5/10.2 | | Twice Syncthing's speed |
+
+An idle device's threads woke 7.6 times a second, in one run; the goal is 20.
+
+**Two rows are worse than the release.** A lone save's program waits 1 to 2 ms longer for its own three calls, which is about half of the difference; we did not find which call.
+The gigabyte took 9 and 10 s in two runs, and `dd` no longer than before. So it was not only the first touch of memory, as we had inferred below. The cause is not known: this build always ran last, and only it has a vault.
+On a shared machine it did not show, in two runs of 400 MiB after 4,000 files and one of 500 MiB after all of them.
+
+The first version and the peers took turns only on a shared machine, at a load of about 550, so judge them by ratios. These are the median and the worst of three, by [peers.py](mount-floor/peers.py), until read elsewhere.
+
+| 2,000 files | Now | `aa67dde` | Syncthing 2.0.15 | SeaweedFS 4.18 |
+|---|---|---|---|---|
+| Untar | 1.9, 2.4 | 3.0, 3.2 | 12.6, 13.7 | 10.1, 19.9 |
+| `cp -a` | 1.8, 2.4 | 2.5, 3.0 | 18.6, 20.9 | 10.8, 19.1 |
+| Go's sources | 3.4, 3.7 | **3.2,** 3.7 | 18.1, 21.5 | 14.2, 26.4 |
+| Eight at once | 2.3, 2.4 | **2.2,** 2.5 | 17.2, 18.0 | 6.6, 9.5 |
+| `git checkout` of 400 | 0.45, 0.56 | 0.51, 0.55 | 4.1, 4.7 | 2.3, 4.1 |
+| `rm -rf` | 0.86, 0.91 | 0.85, 1.16 | 5.7, 8.4 | 1.8, 3.7 |
+| A lone save, ms | 17, 19 | **9.7,** 10.5 | 55, 56 | **11,** 17 |
+| 256 MiB | 3.5, 3.6 | 5.2, 5.9 | **3.3,** 4.2 | **3.0,** 4.2 |
+
+### Why nothing more was changed
+
+We looked again for a gain that gives up no safety, by `perf` and Go's execution trace on the shared machine, and took none. [The table below](#what-stands-in-the-way) still holds, and these add to it.
+
+| Goal | Measurement | What could be had |
+|---|---|---|
+| `rm -rf` | In one run of 2.5 s, the kernel's requests waited 1.1 s for the core's lock. Queueing the earlier deletions and hearing them back held it about equally, for 28 and 27 µs a file. The call itself takes 72 µs, where the floor's whole answer takes 63 | Letting the queueing yield to programs: a tenth. An update is one transaction, and cannot yield |
+| Eight writers | The intake's goroutine takes 234 µs a file, where the goal allows 140 in all. Its largest parts are recording, 28, the format's and secrets' checks, 17, and the sharing rule, 15 | Reading a small file once and not four times, and remembering that rule's verdict: a tenth, which is less than two runs differ by |
+| `cp -a`, Go's sources | They are within a quarter of the untar's ratio to the floor, and pay its 3 to 4 s afterwards | As for the untar |
+| 100,000 | The goal is 48 s, and the program alone takes 76. That is 760 µs a file against 520 at 10,000. We infer the sending: a copier's files wait 8 s at most, and then take the same lock | As for `rm -rf` |
+| A lone save | Its program takes 3 of the 8 ms. [Fewer fsyncs](waits-for-the-disk.md#on-an-idle-machine) did not move it. The other 10 were not divided again | Not known |
+| 1 GiB | `dd` takes 1.1 s, twice the floor, and the best run 1.3 more to be read. Syncthing was timed only on the shared machine, where the two were level | Not known |
+
+## The table before
 
     journal/mount-floor/bulk.py floor=./memory now=./vouch release=./older
 

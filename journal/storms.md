@@ -26,15 +26,16 @@ A power cut shuts the file system down, kills the client, its guard and the prog
 | The right to write ends for up to 2 s | 10 | Programs got errors |
 | The colleague moves the programs' directories away and back | 10 | The same |
 
-The script caught both faults that we planted, in their first round: an fsync of a directory that does nothing, and one of a draft that skips its bytes.
+22 more rounds at `170a0e83`, 20 of them as an ordinary user, lost nothing either. The script caught both faults that we planted, in their first round: an fsync of a directory that does nothing, and one of a draft that skips its bytes.
 
 ## What it found
 
 **The witness had the changes, and did not mend them.** It lent its tails only to an index that already passed for current. On the simulated disk the header and the anchor often lag at a cut, and on a real one they had not.
 So both rounds with rot near the end of `index/main` rebuilt the index: the folder gave `EIO` offline, and unsent saves went to quarantine. Now the tails also extend an index that ends in damage, and four such rounds of four lost nothing.
-One that is whole and behind is still rebuilt, since the files that it names may have been put back with it. Rot before the last two syncs, which the unsynced spare copy lacks too, still costs a rebuild.
+One that is whole and behind is still rebuilt, since the files that it names may have been put back with it. A torn backup passes for rot, and a test shows that this loses nothing in silence either.
+Rot before the last two syncs, which the unsynced spare copy lacks too, still costs a rebuild.
 
-Six other things stopped the script. Each is a stated rule, and the script now allows for it.
+Seven other things stopped the script. Each is a stated rule, and the script now allows for it.
 
 | Seen | Rule |
 |---|---|
@@ -43,6 +44,7 @@ Six other things stopped the script. Each is a stated rule, and the script now a
 | On a full disk, an arrival gives `EIO` offline | It is kept on demand |
 | A crash leaves `tar`'s last file held, though whole. Something reads it, and the same file is held when it is unpacked again | Nothing tells that from an archive of the held file |
 | `rsync -c` skips such a file, which stays held | `status` names it |
+| A deletion that was fsynced is undone after a cut | Its program's latest output was never finished. `status` says so |
 | A file with two fsyncs is held if its program fails straight after the close | One that syncs as it goes also closes when an error unwinds it. The rules' table had said "fsync and close", and now says "once" |
 
 ## Not tried

@@ -284,6 +284,9 @@ class Storm:
                 if promised[name][0] not in kept and promised[name] == coming[name]:
                     self.breach(where, at.name, name, "is neither there nor in quarantine")
             return
+        for problem in self.status()["problems"] or []:
+            if f"{log.parent.name}/{at.name}/" in problem["path"] and problem["message"].startswith("a deletion was undone"):
+                found.pop(Path(problem["path"]).name, None)
         changing = {name for name in promised.keys() | coming.keys() if promised.get(name) != coming.get(name)}
         for name in promised.keys() | found.keys():
             if found.get(name) not in (promised.get(name), coming.get(name)) and not (name in changing and unsettled) and name.removesuffix(".tmp") not in changing - {name}:
