@@ -11,7 +11,7 @@ sends (`TestWhatIsApprovedWhileTheFolderAsksAgainLeavesByItself`). That this was
 
 ## Still open: later harm follows it out
 
-- **How it shows:** the same script failed 5 of 8 runs on a crowded machine, and 1 of 2 with `290fff5c`. The save stays braked, and `status` says so.
+- **How it shows:** the same script failed 5 of 9 runs on a crowded machine, and 1 of 2 with `290fff5c`. The save stays braked, and `status` says so.
 - **Cause, from six traced runs:** the approved commit leaves alone, but the deletions follow it in the same series, before its answer. In the four failures the device was then stopped
   with the approved commit still to be sent again. The next retry moved the boundary to the queue's end, and both went in one commit. Why the first was not taken was not traced.
 - **[A fix](approved-save-is-braked-again.patch),** which came after the last check had begun: nothing follows across the boundary until the answer. With it 8 of 8 runs passed. It has had no other test than the package's.
