@@ -64,6 +64,26 @@ func TestAnEditorWhoseUnsentSaveWentWithTheDiskSavesAgainWithNoConflict(t *testi
 	}
 }
 
+func TestASaveThatWasMadeOnAnOldDiskAndLostWithItStandsForNoLaterOne(t *testing.T) {
+	inBubble(t, func(t *testing.T, s *servers) {
+		a, editor := s.join("a"), newEditor()
+		a.write("doc", "first")
+		a.wait()
+		backup := a.backUp()
+		a.write("doc", unread)
+		a.wait()
+		a.kill()
+		require.NoError(t, a.disk.Restore(backup))
+		a.start()
+		require.Equal(t, "first", a.as(editor).read("doc"))
+		a.as(editor).write("doc", "lost")
+		time.Sleep(time.Minute)
+		a.goBackTo(backup)
+		a.as(editor).write("doc", "mine")
+		require.ElementsMatch(t, []string{unread, "mine"}, contents(requireSame(a)))
+	})
+}
+
 func TestASaveThatIsSealedAtACrashKeepsItsTurn(t *testing.T) {
 	sent := 0
 	for operations := range 8 {

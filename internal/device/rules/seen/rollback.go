@@ -26,8 +26,11 @@ type lostSave struct {
 	content Sum
 }
 
-// LoseUnsent hears of such a save.
+// LoseUnsent hears of such a save. One that was made on a state that had gone back already is none: it may lack what the servers have.
 func (t *Table) LoseUnsent(file uint64, op ID) {
+	if t.wasBehind {
+		return
+	}
 	for _, p := range t.programs {
 		if d := p.byFile[file]; d != nil && d.Revision == op && op != (ID{}) {
 			t.lost[file] = lostSave{op, d.Content}
@@ -47,9 +50,16 @@ func (t *Table) ShowRevision(file uint64, content Sum, isOwn bool) {
 			p.renew(file)
 		}
 	}
-	if saved, _ := t.ownSaves.Peek(file); isOwn && saved.Content == lost.content {
+	if saved, _ := t.ownSaves.Peek(file); isOwn && lost.content != 0 && saved.Content == lost.content {
 		t.Sent(file, Version{content, saved.Theirs})
 		t.lost[file] = lostSave{lost.op, content}
+	}
+}
+
+// endStandingIn follows a reading of one of those revisions. The next is news to its reader, so it no longer stands in for the lost save.
+func (t *Table) endStandingIn(file uint64) {
+	if lost, isLost := t.lost[file]; isLost {
+		t.lost[file] = lostSave{op: lost.op}
 	}
 }
 

@@ -72,6 +72,7 @@ type Table struct {
 	programs   map[Process]*Program
 	pruneAt    int
 	wentBack   int64                                // See GoBack. Zero is never.
+	wasBehind  bool                                 // The state had gone back in an earlier run.
 	lost       map[uint64]lostSave                  // By file.
 	searching  bool                                 // See searcher.
 	ownSaves   *simplelru.LRU[uint64, Version]      // By file.
@@ -196,6 +197,7 @@ func (t *Table) Disown(file uint64, content Sum) {
 // noteShown forgets a save once a program is shown something else. An old index may be
 // showing what came before it, and the save is then as new to that program as a colleague's.
 func (t *Table) noteShown(target Target) {
+	t.endStandingIn(target.File)
 	if saved, _ := t.ownSaves.Peek(target.File); saved.Content != 0 && saved.Content != target.Content {
 		t.Sent(target.File, Version{})
 	}
@@ -277,7 +279,7 @@ func (t *Table) loadOwn(e Entry) {
 	case e.Kind == ofOrigin:
 		t.setLeft(e.Path, origin{e.Theirs, e.Content, e.Gaps.Reads})
 	case e.Kind == ofRollback:
-		t.wentBack = min(e.Gaps.Reads, t.now())
+		t.wentBack, t.wasBehind = min(e.Gaps.Reads, t.now()), true
 	case e.Kind == ofMiss:
 		t.misses.Remove(e.Path)
 	case e.Kind == ofNote:
