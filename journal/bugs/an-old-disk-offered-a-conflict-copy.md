@@ -14,3 +14,17 @@
 - **Left:** if `/dev/shm` is lost too, programs are stale only on colleagues' files and queued saves.
 - **Tests:** `TestAnEditorDoesNotContinueAnothersConflictCopyOnAnOldDisk`, `TestAnEditorFollowsItsOwnSaveThatAnOldDiskLacksWithNoMark`, and `TestRandomSavesOnOldDisksReplaceOnlyWhatTheirEditorsKnew`, which passed 8,000 seeds.
 - **Marked:** `TestAnEditorReplacesNoUnreadSaveThoughAnOldDiskAndAllThatProgramsKnewAreLost` shows what is left.
+
+## A lost save stood for too much
+
+A whole run under load failed the seeded test at seed 59, which then failed 17 of 160 runs, and 19 of 160 on the build before. An editor replaced its own device's later save, unread. History kept it.
+Both causes were in [the rule that spares an editor a copy](../fault-campaign.md#with-the-intake-in-front) once its unsent save has gone with the disk. That takes each of the device's revisions, as they arrive, for something that the lost save was built on.
+
+| Cause | Rule now | Seed 59 fails |
+|---|---|---|
+| Another editor read one of those revisions, and the next counted as no news to it either | A reading ends the standing in | 2 of 160 |
+| The lost save had itself been made on an old disk, before the later revision came | Such a save stands for nothing | 0 of 360, with both. 4,000 seeds passed too |
+
+- **Cost:** after a second rollback under the same running programs, an editor whose unsent save went gets one conflict copy.
+- **Weighed:** noting with each unsent save how far its device had read the log. That is exact, but changes the notes' stored form.
+- **Tests:** `TestARevisionThatHasBeenReadStandsInForNoLostSave`, `TestASaveThatWasMadeOnAnOldDiskAndLostWithItStandsForNoLaterOne`.
