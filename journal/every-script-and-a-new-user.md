@@ -8,7 +8,7 @@ A model that wrote none of the code ran them all, and then followed the manual. 
 ## The scripts
 
 Their harnesses end process groups by number, and ids were reused within a minute. So each ran from a copy, in a mount namespace of its own, and could signal only its own descendants.
-A pid namespace would have hidden the process connector, and changed what they test. The heavy ones ran one at a time.
+A pid namespace would have hidden the process connector, and changed what they test. The heavy ones ran one at a time, but for one that slept beside others.
 
 | Build | Run | Right | Known issues, with their marked verdicts | Others |
 |---|---|---|---|---|
@@ -18,7 +18,7 @@ A pid namespace would have hidden the process connector, and changed what they t
 | `170a0e83`, the last | 448 ordinary ones. The 12 about studios, contracts and long faults had another tester | 433 | 12 | 3 |
 | `170a0e83` | 20 heavy ones | 16 | | 4 |
 
-Two heavy ones sleep for a quarter of an hour. `undo-takes-back-an-offline-mornings-work` was right at first, and not run again. `undo-exits-0-and-undoes-nothing-after-a-pause` was begun in both builds, and **stopped for lack of time.**
+Two heavy ones sleep for a quarter of an hour. Both were right at first. For lack of time **neither has a verdict in the last build:** one was not run, and one was stopped.
 Two files of that list are only tools.
 
 | The others | Runs | Why |
