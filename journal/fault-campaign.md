@@ -376,11 +376,13 @@ If another file of that size is read between the original's reading and the copy
 | 57,000,001 | `67a418b7` | 30,891 | 0 | 0 | 3 | 1 |
 | 57,100,001 | The same | 30,964 | 0 | 0 | 4 | 1 |
 | 57,200,001 | `170a0e83` | 30,777 | 0 | 0 | 1 | 0 |
+| 57,300,001 | `889c6b33`, with the last fixes | 31,304 | 0 | 0 | 1 | 0 |
 
 | Seeds, and in how many replays of four | By their stories |
 |---|---|
 | 57000729 (4), 57100111 (2), 57100908 (2), 57101103 (4), 57201243 (not replayed) | A job worked for the last reader, who had read a save on its way into a conflict copy. That is the marked fault above, and the commonest that is left |
 | 57000386 (0), 57100949 (4) | The index went back, and then the whole state did or was lost. A current editor's next save but one became a conflict copy. Not traced further. Marked |
+| 57300111 (4, and 4 with `170a0e83`) | Three copies among editors, after the state was restored. Not traced |
 | 57001047 (0) | The checker's mistake. An edit left only under its temporary name, and a later one that had rightly lost a race carried its mark |
 | 57100555 (0), 57001275 (0) | A nameless item, and a healthy copy, in quarantine after an index was put back or lost. The known issues have both |
 
