@@ -46,11 +46,11 @@ A queue that sat exactly at the target counted as prompt, so after 5 s the limit
 
 ## Quiet folders when the whole fleet bursts
 
-In the fleet's `overload.toml` their p99 was 43 s. That run's report was not kept, so this is arithmetic and no trace.
+In the fleet's `overload.toml` their p99 was 43 s. That run's report was not at hand, so we did arithmetic. A folder is quiet with one save a second or fewer.
+Those make 31% of the saves, so at four times the peak they alone ask for 10,000 commits a second, which is more than the whole peak. We took that for nearly all that the gateways can carry, and changed no order of admission.
 
-A folder is quiet with one save a second or fewer. Those make 31% of the saves in that run, so at four times the peak they alone ask for 10,000 commits and about 110,000 deliveries a second.
-The peak has 80,000, and [two zones of three carry that and no more](returning-devices.md). So the quiet folders alone are about all that the gateways can carry, and 1 s would need every other folder stopped for the whole burst.
-A gateway shares out bytes, so those that wait are probably the quiet folders with 50 or 500 members. No order of admission was changed for this.
+A later run, on other machines and with the shard's change above among others, showed that to be too gloomy. It committed 20,387 a second with gateways 68% busy, and quiet folders had a p50 of 535 ms and a p99 of 13.3 s.
+Across all folders the p99 was 8.7 s for the simulator to begin a save, and 9.7 s for a member to fetch it. So the devices' machines may account for most of that tail. It was not traced, and the fall from 43 s is not the shard's change's to claim.
 
 ## One source gave five copies
 
@@ -87,3 +87,58 @@ With 125 members and a seed that was not used above, returning members went from
 | A tenth, 1 GiB | 91.2 | 92.6 |
 
 The first row was measured without the patch's least backlog of eight blocks.
+
+## The last runs
+
+At `170a0e83`, on another machine of the same kind, and not alternating with any other build. No report showed anything lost or poisoned.
+
+| `offices.toml`, alone, three runs | |
+|---|---|
+| The last member, s | 22.4, 17.6, 16.8 |
+| Small saves' p50 / p99, ms | 86 / 648, 49 / 496, 52 / 583 |
+| Their p99 in committing; in pushing | 187, 132, 111; 553, 436, 452 |
+| Packets dropped at the offices' links | 5,099; 3,038; 1,815 |
+
+**Each is worse than the same run before the changes.** Those were on another machine, so a cost of the new order of takes is not ruled out. The model gives it 2% with poor sources. The first run on a fresh machine was the slowest both times.
+
+**What stands in the way.** The limit is about 10.6 s, and needs every link nearly full both ways. The bed uses 11 cores or more for 500 members, and loses time whenever they are short: see the table below.
+Small saves are not scaled down with the links, so 8 KiB for 125 members takes an office's link 260 ms, where a gigabit would take 8. That alone misses 250 ms in the largest folder.
+In small folders the time is in pushing, and grows with the drops. A lost update probably waits for TCP's timer, of at least 200 ms. That was not traced.
+
+These ran one after another beside four floods, with 21 cores busy on average. [`variants`](one-machine/variants) writes them. None had a late delivery.
+
+| One run each | Last member, s | Most copies into an office | Small saves' p50 / p99, ms |
+|---|---|---|---|
+| Only a metadata server is 140 ms away | | | 10 / 81 |
+| A cache and no neighbours, 80 members | 19.5 | 1.2 | 47 / 490 |
+| That cache is killed for 2 s | 25.8 | 2.2 | 60 / 441 |
+| Neither, 20 members | 46.4 | 5.3 | 80 / 416 |
+| 200 ms away, 500 members | 57.8 | 2.8 | 457 / 1,186 |
+| `offices-poor-sources.toml`, sound members; 101 deliveries excused | 43.0 | 2.8 | 237 / 1,493 |
+| Small saves scaled down too, 500 members | 43.2 | 2.6 | 221 / 979 |
+
+The last row was meant to show what the small saves' own bytes cost. It shows only that **500 members who are short of processors take twice as long, and over two copies.** So the two rows before it say little of their own causes.
+With the first row's layout, the shared machine had given 9 / 52 ms. The 147 ms with far block servers is [the known wait for a second copy](distance.md#left).
+At a gigabit, small saves wait to commit, probably behind their author's large file. `offices-many-files.toml` and `offices-mean-1mb.toml` were not played.
+
+### Floods
+
+Four ran at once on one disk, beside the offices above. Only the first had its whole minute, and the others half.
+
+| One run each | Commits a second in the burst | By 10 s, from its start | p50 / p99 from the acknowledgment, ms | Late |
+|---|---|---|---|---|
+| `tenfold-shards.toml` | 954 | 1,322; 755; 1,172; 691; 773; 1,010 | 23 / 3,628 | 116, of which 26 were news |
+| `tenfold-links.toml` | 464 | 598; 438; 353 | 51 / 951 | 17 |
+| `tenfold-gateways.toml`, `tenfold-few-folders.toml` | | | | No verdict: both were still delivering when our limit of 440 s ended them |
+
+**Neither "none late" nor 90% of capacity holds.** The worst 10 s carry 52 and 59% of the best. Some of that may be the neighbours on that machine, and some fairness, which changes the mix of folders. They were not separated.
+Half a burst at the gateways should have ended in about 370 s, going by the whole one above. Whether the crowding or the newer build delayed it is not known. Nor is it known whether the shard's steering acted in these runs.
+
+| Late deliveries that `late.py` sorted | Shards | Links |
+|---|---|---|
+| A deletion, while the device's own change of that file waited | 49 | 13 |
+| Another revision, likewise | 36 | 0 |
+| With no change of that file waiting | 2 | 4 |
+
+The first kind is [the known one](bugs/a-touched-file-kept-its-content-past-a-marker.md#left), and grows with a backlog of minutes. The others, and the 29 that the script did not find, were not traced.
+The few quiet folders of the links' flood had a p99 of 19.7 s, since an equal share of that link is about one save a second. **The goal of 1 s is about `tenfold-few-folders.toml`, which has no new figure.** `tenfold-devices.toml` was not played.
