@@ -84,6 +84,22 @@ The share's stories ran in all. [Each failure is traced](last-check.md#found-bef
 | 21011 (`-vault`), 21012 (`-for 7m -pace 1s -vast`), 21013 to 21015 | `adc948d8` | 185 to 430 | 21011 and 21014 passed. 21012: an overwrite, and marks. 21013: a lost draft, and `EIO`. 21015: a marker before its frame |
 | 21016 (`-often old-index,empty-disk`), 21017, 21018 (`-often old-index,no-index,lost-part`), 21019 | That, with the three fixes | 100 to 410 | 3 passed. 21018: a healthy revision was quarantined after lost `drafts` and an old index, which fits [an open fault](bugs/left-by-the-last-seeds.md) |
 
+### The last check
+
+[The verdicts, and each failure](last-check.md), are in an entry of their own. *Late* is a `wait` of over 10 s. `0c38d0fa` and `170a0e83` build the same program.
+
+| Seeds | Commit | Load | Result |
+|---|---|---|---|
+| 21020, `-for 61s` | `0c38d0fa` with two planted faults | 105 to 225 | Failed on both |
+| 21101 to 21108 | `0c38d0fa` | 65 to 600 | 7 passed. 21107: an overwrite |
+| 22001 to 22008 | `170a0e83` | 175 to 645 | All failed. All but 22005 were late. 22003 to 22005 judged no history. 22006: an overwrite |
+| 22009 to 22016 | `170a0e83` | 220 to 555 | 7 passed. 22016: a mark |
+| 22101 (`-for 7m -pace 1s -vast`), 22102 (`-for 5m -vault`) | `170a0e83` | 195 to 660 | 22101 passed. 22102 was late, and its rehearsal's disk filled |
+| 22017 to 22035 | `3c383403` | 260 to 485 | 14 passed. 22018, 22020 and 22025 were late. 22017: `EIO`. 22032: a save under its temporary name |
+| 22103 (`-for 5m`), 22104 (`-for 7m -pace 1s -vast`), 22105 (`-for 5m -pace 900ms -vault`) | `3c383403` | 310 to 415 | All failed. 22103: a replaced save showed. 22104: a mark. 22105 was late, and its rehearsal's disk filled |
+| 22036 to 22042, the even ones `-often old-disk` | `889c6b33`, the last build | 195 to 485 | 22038 and 22040 passed. 22036, 22037 and 22041 were late. 22039: marks. 22041: needless quarantines. 22042: an overwrite, and two saves out of order |
+| 22201 (`-often old-disk`), 22202, 22203 (`-pace 600ms`), each `-for 5m` | `889c6b33` | 215 to 350 | 22201 passed. 22202: marks. 22203: a needless conflict copy |
+
 ## The campaign
 
 `vouch-sim campaign --seed N --faults 100000`.
