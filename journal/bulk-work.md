@@ -44,6 +44,24 @@ The first version and the peers took turns only on a shared machine, at a load o
 | A lone save, ms | 17, 19 | **9.7,** 10.5 | 55, 56 | **11,** 17 |
 | 256 MiB | 3.5, 3.6 | 5.2, 5.9 | **3.3,** 4.2 | **3.0,** 4.2 |
 
+### The two worse rows again
+
+    journal/mount-floor/bulk.py --only lone,untar,untar8,cp,large novault=./vouch now=./vouch
+
+Three runs in turn with the release, at `c726c680`, on another such machine that waited under 2 s for its host. The two new places changed their order in the second.
+
+| Until read elsewhere | `290fff5c` | Now | Now, without the demo's vault |
+|---|---|---|---|
+| A lone save, median ms | 11.2, 10.5, 11.1 | 10.3, 10.8, 10.8 | 10.2, 11.3, 10.6 |
+| Of which its program | 1.5, 1.5, 1.6 | 1.3, 1.6, 1.4 | 1.4, 1.6, 1.5 |
+| Untar | 13.7, 11.9, 13.6 | 9.0, 8.7, 8.8 | 7.6, 9.4, 8.5 |
+| Eight at once | 14.3, 12.9, 13.9 | 8.2, 8.7, 8.6 | 7.3, 9.5, 7.5 |
+| `cp -a` | 14.0, 13.1, 13.9 | 8.8, 8.8, 8.7 | 8.0, 8.8, 7.9 |
+| 1 GiB, after those | 2.3, 2.1, 2.2 | 2.4, 2.2, 2.2 | 2.0, **9.3,** 2.1 |
+
+The lone save is level with the release, so its loss was probably the host's. **The gigabyte's stall of 7 s is not the vault's.** It has now shown in 3 of 9 runs of this round's builds, and in none of the release's 6.
+All three came in a place that ran straight after another, and the release did that only behind the floor or a pause. So the machine's disk may be the cause, and so may the product. It was not traced.
+
 ### Why nothing more was changed
 
 We looked again for a gain that gives up no safety, by `perf` and Go's execution trace on the shared machine, and took none. [The table below](#what-stands-in-the-way) still holds, and these add to it.

@@ -35,6 +35,8 @@ Two files of that list are only tools.
 | `fatal-signal-does-not-end-a-stalled-program` | No verdict in 8 of 12 | Its `head -c1` often ends well before the signal. With `cksum`, which must wait, it is right 4 of 4 |
 | `out-of-descriptors`, `aged-certificates`, `incremental-backup-misses-arrivals` | No verdict at first | My time limit, an old Python library and two missing programs. Then right |
 
+At `889c6b33`, with the last fixes, the huge copy was right in one run, after 102 s. The joining was wrong once and right once at a load of over 190, and right on an idle machine, where its longest save took 0.14 s.
+
 The last pass used the mended copies and settings for the last three rows, and nobody else has checked the mends.
 
 ## A new user

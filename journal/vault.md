@@ -84,7 +84,7 @@ A model that had written none of the vault ran these again, at `5ebb6965` or jus
 | 2 | Each earlier backup restores | `TestEverySpecimenIsRestored`, in `test/backup` and in `test/vault` | Passed |
 | 3 | 3,000 seeds. Removing the term, owner check, horizon, floor or watermark is noticed | Above. The watermark became a flag on each object | 3,000 new seeds passed, from 100,000, and 100 of the world with real stores. Each removal was noticed |
 | 3 | Drop everything, then wipe a zone: packs under 5%, every revision reads | `TestOldBlocksLeaveTheServersAndComeBack`, where a zone is one server | Passed |
-| 3 | Cold reads: one request and 250 ms; 100 MB/s | `TestMeasureColdReads` | On a machine with a load of several hundred: one request, 178 ms, and **90 MB/s**. Its one earlier run had 155 |
+| 3 | Cold reads: one request and 250 ms; 100 MB/s | `TestMeasureColdReads` | On a machine with a load of several hundred: one request, 178 ms, and **90 MB/s**. Three runs side by side on an idle one, at `c726c680`: at most 121 ms, and 166 to 167 MB/s |
 | 3 | 200 days: under 1.15 times what is retained | `TestTwoHundredDaysLeaveLittleDeadInTheVault` | Passed. It first gave 1.01 |
 | 3 | 60 appends: under 2 MB | `TestMeasureAppends` | 426 KB, with the file |
 | 3 | 0.7 PB of own disk | None | [A projection](cold-blocks.md#disk-for-2-pb-projected): 0.63 |
